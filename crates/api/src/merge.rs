@@ -5,7 +5,9 @@
 //! degraded, and moves what it can see. Either way it leaves [a record](Moves), by which the store corrects it.
 
 use cartwheel_causal::{Attempt, Change, KeyType, Moves, Receiver, Row, Step, Terms};
-use cartwheel_protocol::{Edit, Evidence, Found, Read, Refusal, Reply, Request, Source, Write};
+use cartwheel_protocol::{
+    Edit, Evidence, Found, Level, Read, Refusal, Reply, Request, Source, Write,
+};
 use cartwheel_ring::Key;
 use cartwheel_runtime::clock;
 
@@ -111,6 +113,7 @@ impl Merge {
             rand::random(),
         );
         attempt.terms = self.terms.clone();
+        attempt.are_removals_dated = store.handle.level().of_protocol() >= Level::V12;
         let planned = match self.claim(store, memory, own_writes, &mut attempt).await {
             Ok(planned) => planned,
             Err(failure) => {
@@ -167,8 +170,12 @@ impl Merge {
             client.ensure_present(guest)?;
             own_writes.ensure_seen_in(&self.guest, guest)?;
             check_movable(guest, &self.terms)?;
+            if attempt.reuses_a_key(guest) {
+                return Err(Refusal::IdempotencyKeyReused.into());
+            }
             attempt.is_degraded |= carts.guest.degraded;
             let moment = &carts.guest.moment;
+            attempt.has_missed_an_owner |= moment.misses_an_owner;
             let stored = moment.revealing_moves(guest).merge(&claims);
             let now = moment
                 .clocks
@@ -202,6 +209,13 @@ impl Merge {
                     }
                     if let Some(shopper) = &carts.shopper {
                         let limit = store.handle.cluster().max_cart_bytes;
+                        if graft.has_contents()
+                            && !shopper.degraded
+                            && (shopper.decoded.key_type()).is_some_and(|it| it != KeyType::Hash)
+                            && own_writes.are_all_in(&self.cart, &shopper.decoded)
+                        {
+                            return Err(Refusal::OnlyAString.into());
+                        }
                         check_room(shopper, &graft, limit)?;
                     }
                     // A sweep would soon do this, but the shopper must not see a new quantity beside the one that it replaced.

@@ -25,9 +25,9 @@ pub use receiver::Receiver;
 
 use crate::encoding::{Malformed, put, take};
 use crate::labels::Kind;
-use crate::moves::{Move, Moves, among, meet};
+use crate::moves::{Move, Moves, Notes, among, meet};
 use crate::row::{DEAD, Run};
-use crate::{Actor, Assignment, Row, Span, Terms, Timestamp, is_item, item_detailed_by};
+use crate::{Actor, Assignment, Dot, Row, Span, Terms, Timestamp, is_item, item_detailed_by};
 
 /// The reserved field whose values are the claims.
 pub(crate) const CLAIMS: &[u8] = &[0xFD];
@@ -55,6 +55,10 @@ pub struct Attempt {
     spurned: Row,
     /// Its driver sets this once any of its reads or writes has been degraded.
     pub is_degraded: bool,
+    /// And this if an owner of the guest's cart was out of reach.
+    pub has_missed_an_owner: bool,
+    /// And this if every node saves the [dates](crate::Plan::dates) of removals.
+    pub are_removals_dated: bool,
     pub terms: Terms,
 }
 
@@ -155,6 +159,8 @@ impl Attempt {
             held: None,
             spurned: Row::default(),
             is_degraded: false,
+            has_missed_an_owner: false,
+            are_removals_dated: false,
             terms: Terms::default(),
         }
     }
@@ -245,7 +251,8 @@ impl Attempt {
     /// The lines of the attempt's claim, if it stands and they are all as they were.
     fn still_claimed(&self, wanted: &Row, ours: &[&Entry]) -> Option<Row> {
         let held = self.held.as_ref()?;
-        let lines = within(wanted, &held.claim.dots);
+        // Another attempt may have claimed a twin that has turned up since.
+        let lines = within(wanted, &wanted.and_twins(&held.claim.dots));
         let stands = ours.iter().any(|it| it.dot == held.dot);
         (stands && self.claim_on(&lines) == held.claim).then_some(lines)
     }
@@ -259,6 +266,19 @@ impl Attempt {
             dropped: graft.dead(),
             request: self.request(),
         }
+    }
+
+    /// Whether a merge with the same idempotency key has finished on other terms.
+    pub fn reuses_a_key(&self, guest: &Row) -> bool {
+        (self.receipt_for_terms())
+            .is_some_and(|[any, own]| guest.has_seen_any(any) && !guest.has_seen_any(own))
+    }
+
+    /// Two more dots in the receipt's lane. The first says that the terms are recorded, which version 0.2.0 does not do. The second names them.
+    fn receipt_for_terms(&self) -> Option<[Span; 2]> {
+        let lane = self.receipt?.lane;
+        let counters = [1, 2 + u64::from(self.terms.fingerprint())];
+        Some(counters.map(|counter| Dot { lane, counter }.span()))
     }
 
     fn request(&self) -> u64 {
@@ -319,6 +339,7 @@ impl Attempt {
         // The read may have seen an earlier move that was never saved.
         let mut clearing = vec![earlier.repeating()];
         clearing.extend([self.withdrawal(), Row::killing(self.receipt)]);
+        clearing.extend(self.receipt_for_terms().map(Row::killing));
         for Entry { dot, claim, .. } in ours.iter().filter(|it| gone.covers(&it.claim.dots)) {
             // If a twin that it dropped has been moved, then that is what ended the twin that it brought.
             if !meet(&claim.dropped, &dead) && !stored.was_emptied_of(&claim.dots) {
@@ -329,8 +350,15 @@ impl Attempt {
         }
         let lines = &lines.before(&self.staying(cart, lines));
         if !lines.runs.is_empty() {
-            let record =
-                Move::new(&self.guest, &self.shopper, lines, &earlier, now).dropping_only(&dropped);
+            let record = Move::new(&self.guest, &self.shopper, lines, &earlier, now)
+                .dropping_only(&dropped)
+                .with(Notes {
+                    request: self.request(),
+                    is_partial: self.terms.items.is_some() && self.are_removals_dated,
+                    has_missed_an_owner: self.has_missed_an_owner,
+                    prolongs: false,
+                    unsent: self.terms.outnumbered(&whole, lines, &cart.shown),
+                });
             // The lines go with it, since a copy that lacked one would take it for removed.
             clearing.extend([record.at(self.next_dot), lines.clone()]);
             // What was superseded in these lines still has their names.

@@ -65,15 +65,16 @@ impl Row {
     }
 }
 
-/// Strings and objects are never merged, so they need no shadows. An object's versions are in the empty field.
+/// Strings are never merged, so they need no shadows.
 pub(crate) fn is_line(field: &[u8]) -> bool {
-    !field.is_empty() && (crate::is_item(field) || Context::may_be_hash(field))
+    crate::is_item(field) || Context::may_be_hash(field)
 }
 
 impl Plan {
     /// Whether the cart is without a line at some point of the write, as far as its writer knows.
     pub(crate) fn empties(&self, context: &Context) -> bool {
         let removed = self.removals_before_its_lines().map(|field| &field[..]);
-        self.clears() || self.follows_an_expiry || context.has_no_line_but(removed)
+        !self.is_for_an_object
+            && (self.clears() || self.follows_an_expiry || context.has_no_line_but(removed))
     }
 }

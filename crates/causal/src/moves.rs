@@ -15,7 +15,7 @@
 //! every line of that merge which has ended, whatever ended it.
 //!
 //! **Nor does an edit that comes after the merge**, with a context from before it. A replica that has the move stores such a write only
-//! together with the dots that [spare](Moves::sparing) the shopper's units.
+//! together with the dots that [spare](Moves::sparing) the shopper's units. One that may meet no such replica saves its [date](dates).
 //!
 //! A [`Correction`] leaves the shopper what a graft of those dots would bring now. It depends on nothing
 //! but the guest's row, so any node may make it any number of times. Once no earlier write can still turn up the moves are
@@ -26,49 +26,37 @@
 //! | A dot of the graft | It is the shopper's for good: it was spared, its move is closed, or a later merge found the guest emptied |
 //! | A [`stub`] of such a dot | It is to be taken back from that cart, or has been |
 
+mod dates;
+mod record;
+mod retries;
 mod shortfall;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
+pub(crate) use self::record::{Move, Notes};
 use crate::dots::Dots;
-use crate::encoding::{Malformed, put, take};
-use crate::graft::{becomes_units, derived_actor, images, images_among};
+use crate::graft::{derived_actor, images, images_among};
 use crate::labels::{Kind, Label};
-use crate::{Assignment, Dot, Row, Span, Timestamp, details_of, is_item};
+use crate::{Dot, Row, Span, Timestamp, details_of, is_item};
 
 /// The reserved field whose values are the moves. A read shows them, and the dots that they name, as superseded in it.
 pub const MOVES_FIELD: &[u8] = b"\xffm";
-/// Stored in front of a move, which is thus never a whole number.
-const TAG: u8 = b'm';
 /// The two kinds of [`stub`].
 const CHOSEN: &str = "cartwheel chosen";
 const TAKEN: &str = "cartwheel taken";
 /// A merge that finds so many open moves, or so many bytes in their lines, closes them. They are then corrected no further.
 const MOST_MOVES: usize = 16;
 const MOST_MOVED_BYTES: usize = 256 << 10;
+/// For so many milliseconds after a split, a move waits for the corrections of merges into its guest.
+const PROLONGATION: u64 = 20_000;
+/// A move that the horizon passes by so many milliseconds at once was made in a split, noticed or not.
+const HELD_UP_AFTER: u64 = 10_000;
 
 /// The open moves of one guest's row.
 pub struct Moves<'a> {
     guest: &'a Row,
     open: Vec<(Span, Move)>,
-}
-
-/// What one merge has moved.
-pub(crate) struct Move {
-    /// The keys of the two carts.
-    guest: Vec<u8>,
-    cart: Vec<u8>,
-    /// About when the merge was made. That decides only when the move is closed.
-    made: Timestamp,
-    /// The guest's dots, as dead.
-    dots: Row,
-    /// Those of the open moves that the merge knew of, and the [shadows](crate::emptied) that it knew of.
-    earlier: Row,
-    /// The dots that are live in the graft, [`without_values`].
-    brought: Row,
-    /// The same of those that are dead in it.
-    dropped: Row,
 }
 
 /// Three writes that take some moved units back. Each must be saved before the next is made.
@@ -114,7 +102,9 @@ impl Row {
         })
     }
 
-    fn and_twins(&self, dots: &Self) -> Self {
+    /// Some dots and their twins in this row, as dead.
+    #[must_use]
+    pub fn and_twins(&self, dots: &Self) -> Self {
         Self::killing(self.with_twins(&dots.spans().collect()).spans())
     }
 
@@ -183,7 +173,7 @@ impl<'a> Moves<'a> {
         let is_replaced = |it: Label| is_item(it.field) && it.kind == Kind::Superseded;
         let has_a_line = (left.lines()).any(|it| is_item(it.field) && it.sum() != Some(0))
             || left.labels.iter().any(is_replaced);
-        !has_a_line
+        !(has_a_line || of.notes.is_partial)
             || self.guest.was_emptied_of(&of.dots)
             // An emptying may have seen only the twin of a moved dot, and their alias does not outlast them.
             || !of.earlier.covers(&self.guest.shadows())
@@ -191,10 +181,16 @@ impl<'a> Moves<'a> {
 
     /// The dots of grafts that stay although the guest's have ended, as dead.
     fn kept(&self) -> Row {
-        let kept = self.all().filter(|it| self.was_emptied(it)).map(|it| {
-            let live = self.guest.live_runs();
+        let kept = self.all().map(|it| {
+            let (was_emptied, was_edited) =
+                (self.was_emptied(it), self.guest.edited_since(it.made));
+            let fields = it.brought.labels.iter().map(|it| it.field);
+            let staying = it
+                .brought
+                .only_fields(fields.filter(|it| was_emptied || was_edited(it)));
+            let live = self.guest.live_runs().take_while(|_| !staying.is_empty());
             let live = live.flat_map(|(label, span)| images(&it.guest, label, span));
-            it.brought.seen().without(&Row::killing(live))
+            staying.seen().without(&Row::killing(live))
         });
         Row::merge_all(&mut Vec::from_iter(kept))
     }
@@ -207,6 +203,20 @@ impl<'a> Moves<'a> {
     /// The delta that ends the moves and their lines. Whatever has not been taken back by then is the shopper's for good.
     pub fn closing(&self) -> Row {
         union(self.all().flat_map(|it| [&it.brought, &it.dropped])).merge(&self.hidden())
+    }
+
+    /// What to save in place of the [closing](Self::closing), when the `horizon` first passes a move from a split.
+    /// The guest may have had its lines from another merge, whose correction has only now fallen due.
+    pub fn prolonging(&self, horizon: Timestamp) -> Option<Row> {
+        let was_held_up = |it: &Move| it.made.0.saturating_add(HELD_UP_AFTER) < horizon.0;
+        let is_relevant =
+            |it: &&Move| it.notes.has_missed_an_owner || was_held_up(it) || it.notes.prolongs;
+        let last = self.all().filter(is_relevant).max_by_key(|it| it.made);
+        let last = last.filter(|it| !it.notes.prolongs)?;
+        let mut record = last.sequel(Row::default());
+        (record.made, record.notes.prolongs) =
+            (Timestamp(horizon.0.saturating_add(PROLONGATION)), true);
+        Some(record.at_its_own_dot())
     }
 
     /// One for each cart that has something which it should not.
@@ -232,7 +242,10 @@ impl<'a> Moves<'a> {
             guest: guest.clone(),
             cart: cart.into(),
             chosen: stubs(CHOSEN),
-            taking: taking.merge(&again),
+            taking: (moves
+                .iter()
+                .map(|it| it.sent_in_place_of(&it.brought.without(&given).merge(&taking))))
+            .fold(taking.merge(&again), |all, it| all.merge(&it)),
             taken: stubs(TAKEN).merge(&shortfall::record(&again, &moves)),
         })
     }
@@ -342,15 +355,6 @@ fn given_but_for(kind: &str, moves: &[&Move], dead: &Row) -> Row {
     Row::merge_all(&mut brought).without(&Row::killing(gone))
 }
 
-/// A row with each span in its field: live if it is units, and otherwise superseded.
-fn without_values<'a>(runs: impl Iterator<Item = (&'a [u8], bool, Span)>) -> Row {
-    let row = |(field, is_units, span)| match is_units {
-        true => Row::live(field, span),
-        false => Row::superseding(field, span),
-    };
-    Row::merge_all(&mut Vec::from_iter(runs.map(row)))
-}
-
 /// The dots that say how far these have been taken back from a cart. Two carts can have the same dots of a graft.
 fn stub(kind: &str, cart: &[u8], span: Span) -> Span {
     let actor = derived_actor(kind, cart, span.lane.actor().lane(0).0, None);
@@ -372,69 +376,4 @@ pub(crate) fn among(row: &Row, dots: &Row) -> Row {
 /// Whether two sets of dots have one in common.
 pub(crate) fn meet(one: &Row, other: &Row) -> bool {
     one.without(other).runs != one.runs
-}
-
-/// `move = tag (length key){2} (length row){4}`. Its time is that of the assignment.
-impl Move {
-    /// The move of `lines` from the cart with the key `guest`, by a merge that knows of `earlier` ones.
-    pub fn new(guest: &[u8], cart: &[u8], lines: &Row, earlier: &Moves, made: Timestamp) -> Self {
-        let graft = lines.graft(guest);
-        let all = (lines.live_runs()).flat_map(|(label, span)| {
-            images(guest, label, span)
-                .into_iter()
-                .map(move |it| (label, it))
-        });
-        let dropped =
-            without_values(all.map(|(label, span)| (label.field, becomes_units(label), span)));
-        let brought =
-            (graft.live_runs()).map(|(it, span)| (it.field, it.kind == Kind::Units, span));
-        Self {
-            guest: guest.into(),
-            cart: cart.into(),
-            made,
-            dots: lines.seen(),
-            earlier: union(earlier.all().map(|it| &it.dots)).merge(&earlier.guest.shadows()),
-            brought: without_values(brought),
-            dropped: among(&dropped, &graft.dead()),
-        }
-    }
-
-    /// The same move, if its graft drops only some of the dots that it could.
-    pub fn dropping_only(self, dots: &Row) -> Self {
-        let dropped = among(&self.dropped, dots);
-        Self { dropped, ..self }
-    }
-
-    /// The row that has this move at a dot.
-    pub fn at(&self, dot: Span) -> Row {
-        let (timestamp, value) = (self.made, &self.encode()[..]);
-        Row::assigning(MOVES_FIELD, Assignment { timestamp, value }, dot)
-    }
-
-    fn encode(&self) -> Vec<u8> {
-        let rows = [&self.dots, &self.earlier, &self.brought, &self.dropped].map(Row::encode);
-        let mut value = vec![TAG];
-        for part in [&self.guest, &self.cart].into_iter().chain(&rows) {
-            put(&mut value, part.len() as u64);
-            value.extend(part);
-        }
-        value
-    }
-
-    fn decode(stored: Assignment) -> Result<Self, Malformed> {
-        let mut rest = stored.value.strip_prefix(&[TAG]).ok_or(Malformed)?;
-        let mut part = || {
-            let length = take(&mut rest)?.try_into().or(Err(Malformed))?;
-            rest.split_off(..length).ok_or(Malformed)
-        };
-        Ok(Self {
-            guest: part()?.into(),
-            cart: part()?.into(),
-            made: stored.timestamp,
-            dots: Row::decode(part()?)?,
-            earlier: Row::decode(part()?)?,
-            brought: Row::decode(part()?)?,
-            dropped: Row::decode(part()?)?,
-        })
-    }
 }

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use crate::bundles::Bundle;
 use crate::dots::Dots;
+use crate::encoding::put;
 use crate::graft::derived_actor;
 use crate::labels::Kind;
 use crate::{
@@ -31,9 +32,34 @@ impl Terms {
             .is_none_or(|items| items.contains(item_detailed_by(field).unwrap_or(field)))
     }
 
+    /// It is 0 for the default terms.
+    pub(crate) fn fingerprint(&self) -> u32 {
+        if *self == Self::default() {
+            return 0;
+        }
+        let mut bytes = vec![self.takes_larger.into(), self.items.is_some().into()];
+        for fields in self.items.iter().chain([&self.plain]) {
+            put(&mut bytes, fields.len() as u64);
+            for field in fields {
+                put(&mut bytes, field.len() as u64);
+                bytes.extend_from_slice(field);
+            }
+        }
+        let [a, b, c, d, ..] = *blake3::hash(&bytes).as_bytes();
+        u32::from_le_bytes([a, b, c, d]).max(1)
+    }
+
     /// Whether the graft must be [fitted](Self::fit).
     pub fn depend_on_the_shopper(&self) -> bool {
         self.takes_larger || !self.plain.is_empty()
+    }
+
+    /// The units of a graft that `max` does not send, as dead.
+    pub(crate) fn outnumbered(&self, graft: &Row, guest: &Row, shopper: &Row) -> Row {
+        match self.takes_larger {
+            true => Row::killing(graft.live_spans()).without(&self.fit(graft, guest, shopper)),
+            false => Row::default(),
+        }
     }
 
     /// What to save of a graft, given both carts as they were read. An earlier attempt may have saved some of it in the shopper's.
@@ -43,14 +69,9 @@ impl Terms {
         for line in graft.lines().filter(|line| is_item(line.field)) {
             let part = graft.only_fields([line.field].into_iter());
             let is_plain = self.plain.contains(line.field);
+            let details = || graft.only_fields([&details_of(line.field)[..]].into_iter());
             match (line.value(), own.line(line.field).as_ref().map(Line::value)) {
-                (_, Some(_)) if is_plain => {
-                    unsent.extend(
-                        graft
-                            .only_fields([&details_of(line.field)[..]].into_iter())
-                            .live_spans(),
-                    );
-                }
+                (_, Some(_)) if is_plain => unsent.extend(details().live_spans()),
                 (Value::Number(units), None) if is_plain => {
                     // A lane has too few dots for a card's number, or a time in microseconds.
                     let original = guest.line(line.field);
@@ -65,6 +86,10 @@ impl Terms {
                 (Value::Number(guests), Some(Value::Number(own))) if self.takes_larger => {
                     let units = part.live_runs().filter(|it| it.0.kind == Kind::Units);
                     let lacking = guests.saturating_sub(own).max(0).unsigned_abs();
+                    // Details that come with no unit would outlast the line's removal.
+                    if lacking == 0 {
+                        unsent.extend(details().live_spans());
+                    }
                     let units = Dots::from_iter(units.map(|it| it.1)).lowest(lacking);
                     // What the shopper is below zero can be more than the guest's units pay.
                     let debt = (lacking - units.count()).min(Span::LIMIT);

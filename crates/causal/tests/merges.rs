@@ -277,6 +277,25 @@ fn twins_count_once_whichever_of_them_an_attempt_has_read() {
     }
 }
 
+/// No correction has run yet, and a checkout may come before one does.
+#[test]
+fn attempts_that_have_each_claimed_another_twin_bring_one() {
+    let twins = [1, 2].map(|actor| Cart::default().write(actor, &Row::default(), &[add("mug", 2)]));
+    let [one, other] = (twins.each_ref()).map(|it| Vec::<Span>::from_iter(it.live_spans()));
+    let (mut world, mut both) = (World::default(), Row::aliasing(&[&one, &other]));
+    for twin in twins {
+        both = both.merge(&twin);
+        world.guest = twin;
+        let login = world.begin(ADA, Some(b"login"));
+        world.step(login);
+    }
+    world.guest = both;
+    while world.logins.iter().any(|it| it.next != Next::Ended) {
+        (0..2).for_each(|login| world.step(login));
+    }
+    assert_eq!(world.moved("mug"), 2);
+}
+
 #[test]
 fn attempts_that_keep_failing_leave_few_claims_and_are_all_settled() {
     let mut world = World::with_guest(&[]);

@@ -5,7 +5,9 @@ mod cart;
 
 use std::collections::BTreeSet;
 
-use cartwheel_causal::{Attempt, Change, Moves, Row, Span, Step, Timestamp, Value, details_of};
+use cartwheel_causal::{
+    Attempt, Change, Moves, Receiver, Row, Span, Step, Terms, Timestamp, Value, details_of,
+};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -99,18 +101,27 @@ impl World {
     }
 
     fn merge(&mut self, side: usize, shopper: usize) {
+        self.merge_on(side, shopper, Terms::default(), &Receiver::default());
+        assert_eq!(self.sides[side].shown().lines().count(), 0);
+    }
+
+    fn merge_on(&mut self, side: usize, shopper: usize, terms: Terms, cart: &Receiver) {
         self.logins += 1;
         let mut attempt = Attempt::new(&[shopper as u8], b"guest", None, self.logins << 40);
-        attempt.is_degraded = true;
+        (
+            attempt.is_degraded,
+            attempt.are_removals_dated,
+            attempt.terms,
+        ) = (true, true, terms);
         let side = &mut self.sides[side];
         loop {
-            match attempt.next(&side.guest, &Row::default(), Timestamp(self.logins)) {
+            match attempt.next_into(cart, &side.guest, &Row::default(), Timestamp(self.logins)) {
                 Step::Claim(claim) => side.store(&claim),
                 Step::Yield => panic!("no other attempt is under way"),
                 Step::Move { graft, clearing } => {
+                    let graft = attempt.terms.fit(&graft, &side.guest, &cart.shown);
                     side.shoppers[shopper] = side.shoppers[shopper].merge(&graft);
-                    side.store(&clearing);
-                    return assert_eq!(side.shown().lines().count(), 0);
+                    return side.store(&clearing);
                 }
             }
         }
@@ -824,6 +835,52 @@ fn two_corrections_at_once_leave_the_shopper_what_was_not_removed() {
     }
     let found = mugs(&world.in_the_end().shoppers[ADA]);
     assert_eq!(found, Some(3), "the shopper has lost the line");
+}
+
+#[test]
+fn a_line_that_was_saved_for_later_follows_its_removal() {
+    let mut world = World::with_guest(&[add("hat", 3), add("mug", 1)]);
+    world.write(1, &[remove("hat")]);
+    let items = Some([b"hat"[..].into()].into());
+    world.merge_on(
+        0,
+        ADA,
+        Terms {
+            items,
+            ..Terms::default()
+        },
+        &Receiver::default(),
+    );
+    assert_eq!(quantities(&mut world), [0, 0, 0]);
+}
+
+#[test]
+fn a_merge_with_max_is_corrected_to_the_larger_quantity() {
+    for (own, removed) in (1..7).flat_map(|own| [0, 1].map(|side| (own, side))) {
+        let (mut world, quantities_by_side) = (World::with_guest(&[add("pen", 1)]), [2, 3]);
+        for side in [0, 1] {
+            world.write(side, &[add("mug", quantities_by_side[side])]);
+            world.tell(side, 2);
+        }
+        world.write(removed, &[remove("mug")]);
+        let shown = Cart::default().write(9, &Row::default(), &[add("mug", own)]);
+        world.sides[2].shoppers[ADA] = shown.clone();
+        let terms = Terms {
+            takes_larger: true,
+            ..Terms::default()
+        };
+        world.merge_on(
+            2,
+            ADA,
+            terms,
+            &Receiver {
+                shown,
+                ..Receiver::default()
+            },
+        );
+        let larger = own.max(quantities_by_side[1 - removed]);
+        assert_eq!(quantities(&mut world)[0], larger.into(), "{own} {removed}");
+    }
 }
 
 mod known_issues {

@@ -1,6 +1,6 @@
 //! A merge that stops after its graft is repeated, with a read that shows that graft or one that does not.
 
-use cartwheel_causal::{Assignment, Lane, Row, Span, Terms, Timestamp, Value};
+use cartwheel_causal::{Assignment, Lane, Row, Span, Terms, Timestamp, Value, details_of};
 
 fn cart(lane: u64, units: u64) -> Row {
     let span = Span {
@@ -76,5 +76,21 @@ fn a_copied_number_yields_to_the_shoppers_value_and_to_a_later_copy() {
     ] {
         let both = Row::decode(&copy(assigned(2, "94110")).merge(&rival).encode()).unwrap();
         assert_eq!(both.line(b"n").unwrap().value(), expected);
+    }
+}
+
+#[test]
+fn max_brings_details_only_with_a_unit() {
+    let terms = Terms {
+        takes_larger: true,
+        ..Terms::default()
+    };
+    let (details, timestamp, value) = (details_of(b"n"), Timestamp(1), &b"{}"[..]);
+    let dot = cart(3, 1).spans().next().unwrap();
+    let price = Row::assigning(&details, Assignment { timestamp, value }, dot);
+    let guest = cart(1, 2).merge(&price);
+    for (own, has_details) in [(0, true), (1, true), (2, false), (3, false)] {
+        let sent = terms.fit(&guest.graft(b"guest"), &guest, &cart(2, own));
+        assert_eq!(sent.has_line(&details), has_details, "beside {own}");
     }
 }

@@ -77,7 +77,12 @@ pub async fn take_cart(
         .map_err(Problem::of_repeatable)?;
     let ids = oldest_writes(&found.decoded)
         .into_iter()
-        .filter_map(|(field, (_, dot))| Some((str::from_utf8(field).ok()?, line_id(&key, dot))));
+        .filter_map(|(field, (_, dot))| {
+            Some((
+                str::from_utf8(field).ok()?,
+                line_id(&key, found.decoded.origin_of(dot)),
+            ))
+        });
     Ok(Json(Taken {
         cart: Cart::new(store, &key, &found),
         ids: ids.collect(),
@@ -134,7 +139,9 @@ async fn take(
                 found = reservation.read(store, read.clone()).await?;
             }
             outcome => {
-                let saved = store::saved(outcome)?;
+                let mut saved = store::saved(outcome)?;
+                // Its burials name every line. A copy that has the record's dot has had them too.
+                saved.token = saved.token.without(&Row::default());
                 found.degraded |= saved.degraded;
                 found.decoded = lines.into();
                 return Ok((found, store.receipt(&read.key, &saved).0));
@@ -166,7 +173,7 @@ fn removal(key: Key, found: &Found, request: &[u8; 16]) -> (Row, Write) {
                 field: DEADLINE.into(),
             }));
             let spent = clocks
-                .map(|it| Taking::spent(cart, it.earliest))
+                .map(|it| Taking::in_the_way(cart, it.earliest))
                 .filter(|it| !it.is_empty());
             records.extend(spent.map(|it| Change::Graft(it.into())));
             (lines, found.context(), records)

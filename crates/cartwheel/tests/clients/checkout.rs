@@ -174,3 +174,48 @@ fn a_cart_has_room_again_after_a_take() {
     let reply = redis.say(&fill).unwrap();
     assert!(!reply.contains("beyond its limit"), "an empty cart is full");
 }
+
+#[test]
+fn the_token_of_a_checkout_does_not_grow_with_its_lines() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
+    let fill = String::from_iter((0..500).map(|n| format!(" item-{n} 1")));
+    redis.say(&format!("HSET ada{fill}"))?;
+    redis.say("HDEL ada item-1")?;
+    let taken = take(http, "ada", "order")?;
+    let token = taken["token"].as_str().unwrap();
+    assert!(token.len() < 200, "it has {} characters", token.len());
+    Ok(())
+}
+
+#[test]
+fn a_line_that_only_one_attempt_at_a_checkout_took_is_put_back_with_its_id() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
+    let [east, west] = &mut [NODE, "west-1"].map(|it| cluster.client(it));
+    let all_have = |http: &mut Client, items: Value| {
+        ensure!(http.replicas("carts/ada")?.iter().all(|it| it.1 == items));
+        Ok(())
+    };
+    east.add("ada", "mug", 2)?.json()?;
+    cluster.wait_for("the mugs to spread", |_| all_have(east, json!({"mug": 2})))?;
+    cluster.cut_off(&cluster.names_in("west"))?;
+    west.add("ada", "pen", 1)?.json()?;
+    let hat = json!({"changes": [{"op": "add", "item": "hat", "quantity": 1}]});
+    for http in [&mut *west, east] {
+        http.send_json("POST", "/v1/carts/ada", &[("Idempotency-Key", "hat")], &hat)?
+            .json()?;
+    }
+    let (lost, order) = (take(west, "ada", "order")?, take(east, "ada", "order")?);
+    assert_eq!(order["items"], json!({"hat": 1, "mug": 2}));
+    cluster.heal()?;
+    cluster.wait_for("the pen to return", |_| all_have(east, json!({"pen": 1})))?;
+    assert_eq!(take(east, "ada", "order")?["items"], order["items"]);
+    assert_eq!(
+        take(east, "ada", "next")?["ids"],
+        json!({"pen": lost["ids"]["pen"]})
+    );
+    Ok(())
+}

@@ -680,3 +680,25 @@ fn an_emptied_guest_loses_its_deadline_and_the_shopper_does_not_get_it() -> Resu
     );
     Ok(())
 }
+
+#[test]
+fn a_merge_that_reuses_a_key_with_other_terms_is_refused() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    let terms = ["", " ITEMS 1 hat", " ITEMS 1 pen", " PLAIN 1 hat", " MAX"];
+    for (guest, first) in terms.into_iter().enumerate() {
+        redis.say(&format!("HSET {guest} hat 1 pen 1"))?;
+        for next in [first].into_iter().chain(terms) {
+            let reply = redis.say(&format!("CART.MERGE later {guest} ID click{next}"))?;
+            assert_has(
+                reply,
+                if next == first {
+                    "[:"
+                } else {
+                    "idempotency key"
+                },
+            );
+        }
+    }
+    Ok(())
+}

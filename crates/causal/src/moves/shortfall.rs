@@ -9,7 +9,7 @@ use crate::graft::derived_actor;
 use crate::labels::Kind;
 use crate::{Row, Span};
 
-const AGAIN: &str = "cartwheel again";
+pub(super) const AGAIN: &str = "cartwheel again";
 
 /// New units for each line of which less is `left` than either of the grafts that are `due` has, but no more than has been taken back.
 /// Nodes that give them at once give the same.
@@ -48,18 +48,6 @@ pub(super) fn record(again: &Row, moves: &[&Move]) -> Row {
     };
     let fields = || again.lines().map(|line| line.field);
     let brought = moves.iter().map(|it| it.brought.only_fields(fields()));
-    let record = Move {
-        guest: last.guest.clone(),
-        cart: last.cart.clone(),
-        made: last.made,
-        dots: Row::default(),
-        earlier: last.earlier.shadows(),
-        brought: brought.fold(again.clone(), |all, it| all.merge(&it)),
-        dropped: Row::default(),
-    };
-    record.at(Span {
-        lane: derived_actor(AGAIN, &record.encode(), 1, Some(record.made.0)).lane(0),
-        start: 0,
-        end: 1,
-    })
+    last.sequel(brought.fold(again.clone(), |all, it| all.merge(&it)))
+        .at_its_own_dot()
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use cartwheel_causal::{
     Allocation, Change, Context, Dot, Dots, Field, Need, Plan, Row, Span, Timestamp,
 };
-use cartwheel_ring::{Key, Space};
+use cartwheel_ring::{Key, NodeId, Space};
 use smallvec::SmallVec;
 
 use super::basis::{Basis, InTurn};
@@ -18,9 +18,9 @@ use super::stamping::{Instant, Stamping};
 use crate::idempotency::{self, KeyedRequest, Receipt, Receipts};
 use crate::local::Local;
 use crate::message::Id;
-use crate::serve::{Claim, Delta, Findings, Stamped, Untaken, Wanted};
+use crate::serve::{Claim, Delta, Findings, Stamped, Standing, Untaken, Wanted};
 use crate::store::Parcel;
-use crate::{DEADLINE, Edit, Laggards, Saved, Ticket, Time, Write, expiry};
+use crate::{DEADLINE, Edit, Laggards, Level, Saved, Ticket, Time, Write, expiry};
 
 pub(super) type WriteConvoys = Convoys<Destination, Writer>;
 
@@ -56,6 +56,8 @@ pub(super) struct Writer {
     pub context: Option<Context>,
     /// Its client read the cart at some time, perhaps before a merge. A clear needs no sparing, and repeats removals that must get none.
     may_follow_a_merge: bool,
+    /// When it began, if it is to save that only should it turn out degraded.
+    date: Option<Timestamp>,
     /// The dots that it has yet to get.
     needs: SmallVec<[Need; 1]>,
     allocation: Allocation,
@@ -70,7 +72,7 @@ pub(super) struct Writer {
     pub first_report: Option<Arc<Row>>,
     stamping: Stamping,
     /// The home that has saved it once already, and so knows which nodes are prompt.
-    pub saved_by: Option<cartwheel_ring::NodeId>,
+    pub saved_by: Option<NodeId>,
 }
 
 impl Writer {
@@ -111,6 +113,7 @@ impl Writer {
             ),
             Edit::Delete => (Plan::of([Change::Clear]), None),
         };
+        plan.is_for_an_object = key.space() != Space::Cart;
         let mut stamping = Stamping::default();
         if key.space() == Space::Cart {
             let rules = local.settings.level.rules_of_expiry();
@@ -125,7 +128,12 @@ impl Writer {
             Some(_) => w.max(Some(local.settings.w)),
             None => w,
         };
+        let may_be_dated =
+            local.settings.level >= Level::V12 && context.is_some() && !plan.is_for_an_object;
+        let mut date = may_be_dated.then(|| local.time().time);
+        plan.date = date.take_if(|_| may_miss_a_merge(local, &key, w));
         let mut writer = Self::new(ticket, plan, context, timestamp, stamping);
+        writer.date = date;
         writer.takes_turn = takes_turn;
         writer.may_follow_a_merge = may_be_outdated && !writer.plan.clears();
         writer.turn = turn.map(
@@ -196,6 +204,7 @@ impl Writer {
             value_hash: None,
             context,
             may_follow_a_merge: false,
+            date: None,
             needs,
             allocation: Allocation {
                 timestamp,
@@ -362,11 +371,22 @@ impl Writer {
         let is_amended = self
             .stamping
             .review(delta, allocation, findings, now, &flags);
+        let is_amended = (was_degraded && self.add_dates()) || is_amended;
         if is_amended {
             self.turn = None;
             self.was_degraded |= was_degraded;
         }
         is_amended
+    }
+
+    /// Says whether the delta lacked any.
+    fn add_dates(&mut self) -> bool {
+        let Some((now, context)) = self.date.take().zip(self.context.as_ref()) else {
+            return false;
+        };
+        let dates = self.plan.dates(context, now);
+        (self.delta, self.plan.date) = (self.delta.merge(&dates), Some(now));
+        !dates.is_empty()
     }
 
     /// Gets ready to go round again, since a write that shared its delta has come after a merge. Some replicas may have that delta.
@@ -398,6 +418,13 @@ impl Writer {
             delta: self.delta,
         }
     }
+}
+
+/// Whether a merge of this cart may be saved on none of the write's replicas.
+fn may_miss_a_merge(local: &Local, key: &Key, w: Option<usize>) -> bool {
+    let is_late = |it: &NodeId| local.peers.link(*it) != Standing::Prompt;
+    w.unwrap_or(local.settings.w) <= local.view.replicas() / 2
+        || local.owners_of(key).iter().any(is_late)
 }
 
 pub(super) fn instant(local: &Local) -> Instant {

@@ -1,6 +1,7 @@
 //! What a coordinator does when a read finds a cart that has, or has had, a deadline.
 
 use cartwheel_causal::{Change, Moves, Row, Timestamp};
+use cartwheel_expiry::Taking;
 use cartwheel_ring::Key;
 
 use super::records::{DESTROYED, FIELDS, Record, shown_expiries};
@@ -131,6 +132,9 @@ fn sweep_moves(findings: &Findings) -> Option<Ending> {
     if made >= findings.horizon && age < RENEWAL_GRACE {
         return None;
     }
+    if let Some(lines) = moves.returning() {
+        return Some(Ending::merging(lines));
+    }
     let (mut first, mut parts) = (Vec::new(), Vec::new());
     for correction in moves.corrections() {
         first.extend(Key::from_bytes(&correction.cart).zip(Some(correction.taking)));
@@ -138,7 +142,7 @@ fn sweep_moves(findings: &Findings) -> Option<Ending> {
         parts.push(correction.taken);
     }
     if made < findings.horizon {
-        parts.push(moves.closing());
+        parts.push((moves.prolonging(findings.horizon)).unwrap_or_else(|| moves.closing()));
     }
     (!parts.is_empty()).then(|| Ending {
         first,
@@ -149,6 +153,9 @@ fn sweep_moves(findings: &Findings) -> Option<Ending> {
 /// The next thing that a sweep has to do to a cart.
 fn sweep(findings: &Findings) -> Option<Ending> {
     let Findings { row, horizon, .. } = *findings;
+    if let Some(lines) = Taking::putting_back(row) {
+        return Some(Ending::merging(lines));
+    }
     let timeline = Timeline::as_of(row, horizon);
     if let Some(destruction) = timeline.destruction(horizon) {
         return Some(Ending {

@@ -1,6 +1,7 @@
 //! Merging rows and their receipts into this node's copies, whoever has brought them.
 
 use cartwheel_causal::Row;
+use cartwheel_expiry::Taking;
 use cartwheel_ring::Key;
 
 use super::Turn;
@@ -57,7 +58,8 @@ impl Turn<'_> {
         }
         let aliases = self.store.file_receipts(key, receipts)?;
         if !aliases.is_empty() {
-            let merged = self.keep_bare(key, &aliases)?;
+            let note = Taking::noting_twins(&*self.store.row(key)?, &aliases);
+            let merged = self.keep_bare(key, &aliases.merge(&note))?;
             self.counters.twins_aliased += u64::from(merged.changed);
         }
         Ok(aliases)

@@ -62,11 +62,28 @@ pub fn all_but_the_last_write(
     [from, to]: [&str; 2],
     random: u64,
 ) -> Change {
-    let mut attempt = Attempt::new(cart(to).as_bytes(), cart(from).as_bytes(), None, random);
+    all_but_the_last_write_under(cluster, host, [from, to], None, random)
+}
+
+fn log_in(cluster: &mut Cluster, host: Host) {
+    let random = (host as u64 + 1) << 40;
+    let last = all_but_the_last_write_under(cluster, host, [GUEST, ADA], Some(b"login"), random);
+    save(cluster, host, cart(GUEST), None, last);
+}
+
+fn all_but_the_last_write_under(
+    cluster: &mut Cluster,
+    host: Host,
+    [from, to]: [&str; 2],
+    key: Option<&[u8]>,
+    random: u64,
+) -> Change {
+    let mut attempt = Attempt::new(cart(to).as_bytes(), cart(from).as_bytes(), key, random);
     loop {
         let Found {
             decoded, moment, ..
         } = read(cluster, host, from);
+        attempt.has_missed_an_owner |= moment.misses_an_owner;
         let (guest, now) = (
             moment.revealing_moves(&decoded),
             moment.clocks.unwrap().latest,
@@ -459,16 +476,115 @@ fn a_merge_follows_a_removal_that_has_waited_out_a_short_cut() {
     }
 }
 
+#[test]
+fn a_removal_beyond_a_cut_is_followed_only_if_it_came_before_the_login() {
+    let (mut cluster, [a, _, c]) = guest_and_a_cut();
+    merge(&mut cluster, a);
+    edit_guest(&mut cluster, c, remove_hat());
+    assert_nothing_is_lost(&mut cluster);
+}
+
+#[test]
+fn a_removal_on_the_large_side_takes_nothing_from_an_earlier_login_on_the_small() {
+    log_in_on_the_small_side_and_tidy_up(seconds(10));
+}
+
+fn log_in_on_the_small_side_and_tidy_up(after: std::time::Duration) {
+    let (mut cluster, [a, _, c]) = guest_and_a_cut();
+    cluster.run_for(after);
+    merge(&mut cluster, c);
+    edit_guest(&mut cluster, a, remove_hat());
+    assert_nothing_is_lost(&mut cluster);
+}
+
+#[test]
+fn a_removal_with_w_1_before_the_merge_has_arrived_takes_nothing_from_the_shopper() {
+    let (mut cluster, [a, _, c]) = guest_and_a_cut();
+    cluster.mend_all();
+    let seen = read(&mut cluster, c, GUEST);
+    let last = all_but_the_last_write_of_a_merge(&mut cluster, a);
+    cluster.hold(move |item| item.to == c && item.carries_rows());
+    save(&mut cluster, a, cart(GUEST), None, last);
+    let write = Write {
+        w: Some(1),
+        context: Some(seen.context()),
+        has_old_context: true,
+        ..Write::of(cart(GUEST), Edit::Cart(vec![remove_hat()]))
+    };
+    let reply = cluster.ask_unrecorded(c, Request::Write(write));
+    assert!(matches!(reply, Some(Reply::Saved(_))), "{reply:?}");
+    cluster.release();
+    assert_nothing_is_lost(&mut cluster);
+}
+
+#[test]
+fn a_merges_retry_beyond_a_cut_leaves_only_later_lines_to_the_guest() {
+    for (is_later, ends) in [
+        (true, ["1 hat, 2 mug", "1 pen"]),
+        (false, ["1 hat, 2 mug, 1 pen", ""]),
+    ] {
+        let (mut cluster, [a, _, c]) = guest_and_a_cut();
+        cluster.run_for(seconds(10));
+        if is_later {
+            log_in(&mut cluster, a);
+            cluster.run_for(seconds(1));
+        }
+        add_pen(&mut cluster, c);
+        [c, a]
+            .into_iter()
+            .for_each(|host| log_in(&mut cluster, host));
+        cluster.heal();
+        cluster.settle();
+        cluster.run_for(seconds(60));
+        assert_eq!([ADA, GUEST].map(|key| shown(&mut cluster, a, key)), ends);
+    }
+}
+
+/// The guest had its hat from another merge, and a busy sweep corrects that one late.
+#[test]
+fn a_merge_in_a_cut_follows_the_correction_of_a_merge_into_its_guest() {
+    let (mut cluster, [a, _, c]) = guest_and_a_cut();
+    let lines = read(&mut cluster, a, GUEST).decoded;
+    let taking = lines.only_fields([&b"hat"[..]].into_iter()).seen();
+    merge(&mut cluster, c);
+    cluster.run_for(seconds(60));
+    cluster.heal();
+    cluster.run_for(seconds(20));
+    save(
+        &mut cluster,
+        a,
+        cart(GUEST),
+        None,
+        Change::Graft(taking.into()),
+    );
+    assert_eq!(in_the_end(&mut cluster), "2 mug");
+}
+
+#[test]
+fn clearing_a_guest_whose_item_has_no_name_takes_nothing_from_the_shopper() {
+    let (mut cluster, [a, ..]) = nine(&cart(GUEST));
+    let (field, quantity) = (Default::default(), 2);
+    save(
+        &mut cluster,
+        a,
+        cart(GUEST),
+        None,
+        Change::Add { field, quantity },
+    );
+    let seen = read(&mut cluster, a, GUEST);
+    add_pen(&mut cluster, a);
+    merge(&mut cluster, a);
+    save(&mut cluster, a, cart(GUEST), Some(&seen), Change::Clear);
+    assert_eq!(in_the_end(&mut cluster), "2 , 1 pen");
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
     #[should_panic = "the shopper has lost a line"]
-    fn a_removal_beyond_a_cut_is_followed_only_if_it_came_before_the_login() {
-        let (mut cluster, [a, _, c]) = guest_and_a_cut();
-        merge(&mut cluster, a);
-        edit_guest(&mut cluster, c, remove_hat());
-        assert_nothing_is_lost(&mut cluster);
+    fn a_removal_through_a_node_that_has_yet_to_notice_a_cut_takes_nothing_from_the_shopper() {
+        log_in_on_the_small_side_and_tidy_up(seconds(0));
     }
 
     #[test]

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use cartwheel_causal::{Lane, Row, Span};
+use cartwheel_causal::{Row, Span};
 use cartwheel_ring::Key;
 use smallvec::SmallVec;
 
@@ -128,9 +128,9 @@ impl Sequels {
         let has_met_news = || {
             let involved = undone.merge(&Row::killing(row.live_spans()));
             let known = made.merge(&Row::killing(add.seen.iter().copied()));
-            // Shadows and the times of deletes are never live.
+            // Shadows and times are never live.
             (involved.without(&known).spans())
-                .any(|it| it.lane.shadowed().is_none() && it.lane != Lane(0))
+                .any(|it| it.lane.shadowed().is_none() && !it.lane.holds_a_time())
         };
         (!had_endings || !has_met_news()).then_some(Sifted { row, had_endings })
     }

@@ -1,0 +1,57 @@
+//! Putting lines back into the cart that they were removed from.
+//!
+//! Their new dots are worked out from the old, so any node may do it any number of times. Unlike a graft's, they lead back to the old.
+
+use super::images;
+use crate::labels::Label;
+use crate::{Actor, Dot, Row, details_of, makes_a_key};
+
+/// Stands for the source's key, which is never this.
+pub(super) const SAME_CART: &[u8] = b"\xffsame cart";
+const STRIDE: u64 = 0x9e37_79b9_7f4a_6000;
+
+fn shifted(actor: Actor, by: u64) -> Actor {
+    Actor::from_random((actor.lane(0).0 << 1).wrapping_add(by))
+}
+
+pub(super) fn successor(actor: Actor) -> Actor {
+    shifted(actor, STRIDE)
+}
+
+impl Row {
+    /// The delta that brings those of this row's lines again that are among `dots`, with their details.
+    #[must_use]
+    pub fn putting_back(&self, dots: &Self) -> Self {
+        let part = self.before(&self.without(dots));
+        let fields = || part.lines().map(|it| it.field).filter(|it| makes_a_key(it));
+        let details = Vec::from_iter(fields().map(details_of));
+        let details = self.only_fields(details.iter().map(|it| &it[..]));
+        part.only_fields(fields()).merge(&details).under_new_dots()
+    }
+
+    /// An assignment stays one, unless its line has been lowered.
+    fn under_new_dots(&self) -> Self {
+        let lowerings = self.live_runs().filter(|it| it.0.kind.takes());
+        let lowered = self.only_fields(lowerings.map(|it| it.0.field));
+        let mut parts = vec![lowered.graft(SAME_CART)];
+        for (label, span) in self.without_duplicates().without(&lowered).live_runs() {
+            let dots = images(SAME_CART, Label::units(label.field), span)[0];
+            parts.push(match label.assignment() {
+                Some(assignment) => Self::assigning(label.field, assignment, dots),
+                None => Self::live_as(label.field, label.kind, &[], dots),
+            });
+        }
+        Self::merge_all(&mut parts)
+    }
+
+    /// The dot that this one was before it was put back, however often.
+    pub fn origin_of(&self, mut dot: Dot) -> Dot {
+        loop {
+            let lane = shifted(dot.lane.actor(), STRIDE.wrapping_neg()).lane(dot.lane.number());
+            if !self.is_dead(Dot { lane, ..dot }) {
+                return dot;
+            }
+            dot.lane = lane;
+        }
+    }
+}
