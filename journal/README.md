@@ -179,6 +179,9 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Saved data is lost, or a node is stuck
 
+- [A retried checkout left a line in no order and no cart](bug-retried-checkout-loses-a-line.md) (fixed): what only some attempts took is put back.
+- [Tidying a guest's cart took the shopper's line](bug-tidying-takes-a-line.md) (fixed, but for the start of a cut): a removal that may not meet the merge now saves its time.
+- [Clearing a guest took a nameless item from the shopper](bug-clear-takes-a-nameless-line.md) (fixed): the empty name was taken for an object's.
 - [A grown cluster confirmed a write on one disk](bug-grown-cluster-saves-on-one-disk.md) (fixed where nodes can write beside the cluster file).
 - [A machine started nodes of the old cluster beside a restore](bug-machine-passes-over-a-restore.md) (fixed): it now refuses, and new nodes that their seeds reject take no writes.
 - [An export lacked a value that was renamed onto another key](bug-export-misses-a-rename.md) (fixed): its second pass now takes changed values too.
@@ -251,6 +254,14 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A gap in the change log let an old disk vote](bug-gap-in-the-change-log.md) (fixed): a dropped range now takes the batch's own entries.
 - [An owner showed both attempts after fetching from a stand-in](bug-backfill-without-receipts.md) (fixed): no row travels without its receipts.
 - [A retry brought back an item that a read had shown among many](bug-many-attempts-shown-from-memory.md) (fixed): such a read waits for the disk.
+- [A merge's retry took the next guest's line](bug-merge-retry-takes-a-later-line.md) (fixed): after the heal it goes back.
+- [A chain of merges kept a removed line](bug-second-merge-outruns-a-correction.md) (narrowed): a move from a split now stays open for 20 s longer.
+- [A line that was saved for later missed its removal](bug-saved-for-later-keeps-a-removed-line.md) (fixed): a move of some items no longer takes that for an emptying.
+- [A merge with `max` kept units that the guest had removed](bug-max-is-not-corrected.md) (fixed): a move now records what was not sent.
+- [A login that was sent twice brought a retried add twice](bug-double-login-doubles-an-add.md) (fixed): an attempt now claims anew when a twin turns up.
+- [A merge with `max` left details that outlived their line](bug-max-leaves-details.md) (fixed): it now sends them only with a unit.
+- [A merge with a reused key got 200 and moved nothing](bug-reused-key-skips-a-merge.md) (fixed): it now gets 422.
+- [A large checkout's token could not be sent back](bug-token-of-a-large-checkout.md) (fixed): it named every line.
 - [Retiring a data center let an old disk vote](bug-retiring-lets-an-old-disk-vote.md) (fixed).
 - [`can-stop` let the only copies of saved writes go](bug-can-stop-lets-holders-go.md) (fixed).
 - [`cjson` changed arrays and numbers](bug-cjson-changes-shapes.md) (fixed): it now follows Redis's rules.

@@ -543,13 +543,17 @@ fn a_merges_retry_beyond_a_cut_leaves_only_later_lines_to_the_guest() {
 /// The guest had its hat from another merge, and a busy sweep corrects that one late.
 #[test]
 fn a_merge_in_a_cut_follows_the_correction_of_a_merge_into_its_guest() {
+    correct_the_guest(seconds(20));
+}
+
+fn correct_the_guest(after_the_heal: std::time::Duration) {
     let (mut cluster, [a, _, c]) = guest_and_a_cut();
     let lines = read(&mut cluster, a, GUEST).decoded;
     let taking = lines.only_fields([&b"hat"[..]].into_iter()).seen();
     merge(&mut cluster, c);
     cluster.run_for(seconds(60));
     cluster.heal();
-    cluster.run_for(seconds(20));
+    cluster.run_for(after_the_heal);
     save(
         &mut cluster,
         a,
@@ -557,7 +561,11 @@ fn a_merge_in_a_cut_follows_the_correction_of_a_merge_into_its_guest() {
         None,
         Change::Graft(taking.into()),
     );
-    assert_eq!(in_the_end(&mut cluster), "2 mug");
+    assert_eq!(
+        in_the_end(&mut cluster),
+        "2 mug",
+        "a removed line came back"
+    );
 }
 
 #[test]
@@ -580,6 +588,12 @@ fn clearing_a_guest_whose_item_has_no_name_takes_nothing_from_the_shopper() {
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic = "a removed line came back"]
+    fn a_merge_in_a_cut_follows_a_correction_that_is_a_minute_late() {
+        correct_the_guest(seconds(60));
+    }
 
     #[test]
     #[should_panic = "the shopper has lost a line"]

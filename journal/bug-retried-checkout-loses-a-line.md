@@ -1,0 +1,29 @@
+# A retried checkout left a line in no order and no cart
+
+*2027-01-09. Status: fixed. Found by independent testing by a model, which checked a record of clients' requests.*
+
+## How it showed
+
+A `take` on the small side of a cut got a pen that only that side had, and its answer was lost. The retry on the large side was answered without the pen, which never came back: 12 of 12.
+
+## Cause
+
+Both attempts' removals stood, though the client had only one answer.
+
+## Fix
+
+Only what every attempt took is the request's, and a later retry gets just that. The sweep puts the rest back, with its details. The new dots lead back to the old, so the line keeps its id.
+
+Two more things were needed. Attempts that each took one twin of a resent add took the same, but a row drops the alias of dead dots. So an owner that finds such twins stores their alias as one more record.
+And a later checkout used to end records after five minutes, even in a split. It now leaves 64 KiB of them to the sweep, which waits for the heal.
+
+A strict `take` by default would have refused checkouts on the small side, and not helped where the first attempt was only slow.
+
+## Cost
+
+Nobody knows which answer arrived, so a line that is put back may have been bought. Its id shows that, unless the line was lowered, or only a part of it came back, or its writes came through several nodes.
+In an outage a cart keeps up to 64 KiB of old records. One that passes that, in a split of over five minutes, can still lose such a line.
+
+## Tests
+
+`a_line_that_only_one_attempt_at_a_checkout_took_is_put_back_with_its_id`, `what_one_attempt_alone_took_is_put_back_as_it_was`, `twins_that_were_put_back_go_once_they_are_known` and `a_checkout_ends_old_records_only_for_room`.

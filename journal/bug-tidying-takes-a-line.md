@@ -1,0 +1,43 @@
+# Tidying a guest's cart took the shopper's line
+
+*2027-01-09. Status: fixed, but for the start of a cut. Found by independent testing by a model, of suspected losses.*
+
+## How it showed
+
+After a login, the shop removed one of the guest's lines, with `w=1` or beyond a cut. The correction took that line from the shopper.
+
+## Cause
+
+A removal that did not meet the merge counted as earlier. [Without clocks no store can tell](edits-after-a-merge.md#what-no-store-can-tell), and we had chosen the loss.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Save the merge's last write on a majority | Kept, but 1 of 30 lines was still lost with `w=1` |
+| Follow only a removal that is flagged as degraded | Not built. It cures `w=1`, and no cut |
+| Follow no removal | Not built. Removed lines would come back after every split |
+| A record for each removal | Not built. Each would leave a dead dot for good |
+| Date every removal | Not built. It would also cover the start of a cut, but every edited cart and its contexts would grow |
+| **Date those that may not meet a merge** | Chosen |
+
+## Fix
+
+A write that removes or replaces a line, and leaves others, saves its time if its W is no majority, if an owner is late, or if it turns out degraded (`causal/src/moves/dates.rs`).
+A correction leaves alone each line whose date is not before the merge. A date is a dead run as long as the time, in one of 16 lanes that is chosen by the line's name. Dates are written from level 12 on.
+
+A clock can so only keep a line that was taken before. One that is fast keeps a removed line, and one that is slow loses what was always lost.
+There is no margin, since the merge's time is taken two writes before its answer. A home first took dates for other homes' writes when it recounted an add, which a story of turns caught.
+
+## What remains
+
+A removal on the large side has no date until its node finds the owner late. So it can still take a line from a login on the small side, in a cut's first seconds.
+
+## Cost
+
+About 8 bytes for each lane in use, so at most some 130, for good, in the row and the contexts of a cart that was so edited. A degraded write may take one more local round. A later edit of a line that shares a lane keeps a removed line with the shopper.
+
+## Tests
+
+`a_removal_with_w_1_before_the_merge_has_arrived_takes_nothing_from_the_shopper`, `a_removal_beyond_a_cut_is_followed_only_if_it_came_before_the_login` and
+`a_removal_on_the_large_side_takes_nothing_from_an_earlier_login_on_the_small`. The expected failure is `a_removal_through_a_node_that_has_yet_to_notice_a_cut_takes_nothing_from_the_shopper`.
