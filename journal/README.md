@@ -233,6 +233,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Two renames onto one list gave one's head and the other's tail](bug-renamed-lists-hide-elements.md) (fixed).
 - [`MOVED` reordered a pipeline, and reached the program](bug-moved-reorders-a-pipeline.md) (fixed).
 - [A closed client's `DEL` wiped a later add, behind a slow link](bug-close-behind-a-slow-backlog.md) (fixed, unless the backlog looks like a live client).
+- [`RENAME` and watched transactions raced with other commands](bug-commands-on-several-keys-race.md) (fixed while commands take turns).
+- [A transaction moved a line into a full key, and it was in neither](bug-move-into-a-full-key.md) (fixed).
 
 ### Security
 

@@ -33,6 +33,14 @@ impl Place {
         }
     }
 
+    /// For a command that holds several keys, and so needs each for the longest time.
+    pub fn for_holds() -> Self {
+        Self {
+            times_overtaken: InTurn::MOST_HOLDS - 1,
+            ..Self::new(Need::Required)
+        }
+    }
+
     pub fn note_overtaken(&mut self) {
         self.times_overtaken = self.times_overtaken.saturating_add(1);
     }

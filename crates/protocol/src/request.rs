@@ -123,6 +123,8 @@ pub struct Write {
     pub takes_turn: bool,
     /// What such a write was worked out from, if it is an edit.
     pub turn: Option<InTurn>,
+    /// It has no changes, and takes its turn as if it had been overtaken. The reply is [`Saved`] if no home gives turns, and a refusal if the line is too long.
+    pub only_holds: bool,
     /// Gives the cart a deadline so long after the write, with no read. It must have no context and no idempotency key, and may have no changes.
     pub lifetime: Option<Duration>,
     /// The driver fills it in, if the write [assigns](Self::assigns) anything and its client has left it at 0.
@@ -142,6 +144,7 @@ impl Write {
             needs_numbers: false,
             takes_turn: false,
             turn: None,
+            only_holds: false,
             lifetime: None,
             timestamp: Timestamp::default(),
         }

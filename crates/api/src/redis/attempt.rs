@@ -14,6 +14,8 @@ use tokio::task::yield_now;
 use super::adds;
 use super::execution::{Environment, Execution, Snapshot};
 use super::freshness::{self, Freshness};
+use super::holds::Holds;
+use super::spanning::MAX_PART_BYTES;
 use super::watch::Version;
 use crate::lifetime::check_renewal;
 use crate::limits::{MemoryPermit, Rejection, SMALL_ROW_BYTES};
@@ -67,26 +69,44 @@ impl<'a> Attempt<'a> {
         }
     }
 
-    /// Works a job of one command out, and writes nothing.
-    pub async fn rehearse(self, max_reply_bytes: usize) -> Result<Ran, Halt> {
-        let snapshot = self.read_in_order(None).await?;
-        self.check_guard(&snapshot.found)?;
-        Ok(
-            match self
-                .work_out(&snapshot.found, max_reply_bytes, false)
-                .await?
-            {
-                Ok(Outcome { answers, .. }) => Ran {
-                    answers,
-                    ..Ran::default()
-                },
-                Err(ReplyTooLarge) => self.too_large(),
-            },
-        )
+    /// Works a job of one command out against a read, and writes nothing.
+    pub async fn rehearse(self, found: &Found, holds_the_key: bool) -> Result<Outcome, Failure> {
+        self.check_guard(found)?;
+        let own_writes = &self.execution.environment.own_writes;
+        if self.job.commands()[0].may_overtake() && !own_writes.are_all_in(self.key, &found.decoded)
+        {
+            return Err(Failure::MayLackOwnWrite);
+        }
+        let outcome = self.work_out(found, MAX_PART_BYTES, holds_the_key).await?;
+        outcome.or(Err(Failure::ReadsTooMuch))
+    }
+
+    /// Writes what was rehearsed against the key that is `at` this place among those held. It makes no read, which might wait for their memory.
+    pub async fn perform(
+        self,
+        holds: &Holds<'_>,
+        at: usize,
+        mut outcome: Outcome,
+    ) -> Result<Ran, Halt> {
+        let (mut found, mut place) = (holds.found[at].clone(), holds.place);
+        loop {
+            let snapshot = Snapshot {
+                found,
+                permit: None,
+            };
+            found = match self.write(snapshot, outcome, holds.began, place).await? {
+                Break(ran) => return Ok(ran),
+                Continue(newer) => newer.ok_or(Failure::Overtaken)?.found,
+            };
+            place.note_overtaken();
+            place.is_given_up()?;
+            outcome = self.rehearse(&found, true).await?;
+        }
     }
 
     /// Runs a job against an earlier read, which `began` then. What has been written since stays.
-    pub async fn run_on(self, found: Found, began: Instant) -> Result<Ran, Halt> {
+    pub async fn run_on(self, mut found: Found, began: Instant) -> Result<Ran, Halt> {
+        found.basis = None;
         let Ok(outcome) = self.work_out(&found, SMALL_ROW_BYTES, false).await? else {
             return Ok(self.too_large());
         };
@@ -100,7 +120,7 @@ impl<'a> Attempt<'a> {
         Ok(written.break_value().ok_or(Refusal::Unavailable)?)
     }
 
-    fn check_guard(self, found: &Found) -> Result<(), Failure> {
+    pub fn check_guard(self, found: &Found) -> Result<(), Failure> {
         match self.guard {
             Some(_) if found.degraded && !self.job.commands()[0].takes_stale => {
                 Err(Failure::MayBeStale)
@@ -262,7 +282,7 @@ impl<'a> Attempt<'a> {
     }
 
     /// No write is built on a read that lacks an earlier one of its connection. Owners that are only slow are waited for.
-    async fn read_in_order(self, room: Option<usize>) -> Result<Snapshot, Halt> {
+    pub async fn read_in_order(self, room: Option<usize>) -> Result<Snapshot, Halt> {
         let Environment {
             own_writes, client, ..
         } = self.execution.environment;

@@ -23,6 +23,7 @@ mod farewell;
 mod frame;
 mod freshness;
 mod hashes;
+mod holds;
 mod info;
 mod jobs;
 mod key_order;
@@ -62,7 +63,6 @@ pub use pauses::{Backlog, PauseWatch};
 pub use redirects::{News, Redirects};
 pub use scripts::Scripts;
 pub use shared_map::SharedMap;
-pub(crate) use spanning::Gates;
 
 use crate::check::Wrong;
 

@@ -1,20 +1,27 @@
 //! `RENAME` and `RENAMENX`. The new key is saved before what was read is removed from the old, so a fault can leave both, but never neither.
-
-use std::time::Instant;
+//!
+//! Both keys are [held](super::holds) meanwhile, so no other command changes what is copied, or writes what is then replaced.
 
 use cartwheel_commands::{Command, Contents, Image, Job, Reply, Step};
-use cartwheel_protocol::{Evidence, Read};
 use cartwheel_ring::{Key, Space};
 
 use super::attempt::Attempt;
 use super::commands::{Args, Parsed, Work};
 use super::execution::Execution;
-use super::freshness::{self, Freshness};
+use super::freshness::Freshness;
+use super::holds::Holds;
 use super::jobs::reply_of_one;
 use super::spanning::Spanning;
+use super::watch::Version;
 use crate::check::Checker;
 use crate::limits::ReplyMemory;
 use crate::store::Failure;
+
+/// The places of the keys among those held.
+const OLD: usize = 0;
+const NEW: usize = 1;
+/// It starts over if the new key's hold has lapsed, and another write has come first.
+const MOST_TRIES: usize = 3;
 
 pub struct Rename {
     pub from: Key,
@@ -49,35 +56,70 @@ impl Rename {
         freshness: Freshness,
         reply: &mut Reply,
     ) -> Result<(), Failure> {
-        // It must not hold a permit while it reads the new key. So a connection has one such row at a time.
         execution.wait_until_first().await;
-        let mut read = Read {
-            evidence: Evidence::Clocks,
-            ..Read::of(self.from.clone())
-        };
-        freshness.apply(&mut read);
-        let began = Instant::now();
-        let found =
-            (execution.read(read, None).await.map(|it| it.found)).map_err(freshness::explain)?;
-        if !found.decoded.exists() {
-            reply.error("ERR", "no such key");
+        let mut keys = vec![self.from.clone(), self.to.clone()];
+        keys.dedup();
+        for _ in 0..MOST_TRIES {
+            let mut holds = Holds::read(execution, keys.clone(), freshness).await?;
+            let outcome = self.try_once(execution, &mut holds).await;
+            holds.release().await;
+            match outcome {
+                Err(Failure::WatchedKeyChanged) => continue,
+                Err(failure) => return Err(failure),
+                Ok(None) => reply.error("ERR", "no such key"),
+                Ok(Some(is_copied)) if self.only_if_absent => reply.flag(is_copied),
+                Ok(Some(_)) => reply.status("OK"),
+            };
             return Ok(());
         }
+        Err(Failure::Overtaken)
+    }
+
+    /// Says whether the old key was copied, if it exists.
+    async fn try_once(
+        &self,
+        execution: Execution<'_>,
+        holds: &mut Holds<'_>,
+    ) -> Result<Option<bool>, Failure> {
+        if self.has_work(holds) {
+            holds.take().await?;
+        }
+        if !self.has_work(holds) {
+            return Ok(holds.found[OLD].decoded.exists().then_some(false));
+        }
         let fill = Job::of(Command::of(Step::Become {
-            image: Image::of(&found.decoded),
+            image: Image::of(&holds.found[OLD].decoded),
             only_if_absent: self.only_if_absent,
         }));
-        let is_copied = self.from != self.to
-            && reply_of_one(Attempt::of(execution, &self.to, &fill).run().await)? == b":1\r\n";
-        if is_copied {
-            let delete = Job::of(Command::of(Step::Delete));
-            let deleted = Attempt::of(execution, &self.from, &delete).run_on(found, began);
-            reply_of_one(deleted.await).or(Err(Failure::PartlyApplied))?;
+        write_unless_changed(Attempt::of(execution, &self.to, &fill), holds, NEW).await?;
+
+        let delete = Job::of(Command::of(Step::Delete));
+        let delete = Attempt::of(execution, &self.from, &delete);
+        let deleted = write_unless_changed(delete, holds, OLD).await;
+        if let Err(Failure::WatchedKeyChanged | Failure::Overtaken) = deleted {
+            // Its hold has lapsed. What has been added since stays, and the copy may have what has been removed.
+            holds.release().await;
+            _ = delete.run_on(holds.found[OLD].clone(), holds.began).await;
         }
-        match self.only_if_absent {
-            true => reply.flag(is_copied),
-            false => reply.status("OK"),
-        };
-        Ok(())
+        deleted.and(Ok(Some(true))).or(Err(Failure::PartlyApplied))
     }
+
+    fn has_work(&self, holds: &Holds) -> bool {
+        let exists = |at: usize| holds.found[at].decoded.exists();
+        self.from != self.to && exists(OLD) && !(self.only_if_absent && exists(NEW))
+    }
+}
+
+async fn write_unless_changed(
+    attempt: Attempt<'_>,
+    holds: &Holds<'_>,
+    at: usize,
+) -> Result<(), Failure> {
+    let found = &holds.found[at];
+    let outcome = attempt.rehearse(found, true).await?;
+    let guarded = Attempt {
+        guard: Some(&Version::of(&found.decoded)),
+        ..attempt
+    };
+    reply_of_one(guarded.perform(holds, at, outcome).await).map(drop)
 }

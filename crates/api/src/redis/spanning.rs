@@ -1,19 +1,18 @@
 //! Commands that join several keys, and transactions that do so or that watch any.
 //!
 //! No write spans two rows. So a transaction is split into one for each key. All are first *rehearsed* against a read, which finds
-//! out nearly every reason to apply none. Then the watched keys are written one by one, each guarded at its turn, and then the others.
+//! out nearly every reason to apply none. One that watches any key [holds](super::holds) them all from before that until it has written.
 
-use std::time::Duration;
-
-use cartwheel_commands::{Command, Job, Protocol, Reply, Step, View};
+use cartwheel_causal::{Plan, Purpose};
+use cartwheel_commands::{Command, Job, Outcome, Protocol, Reply, Step, View};
+use cartwheel_protocol::{Found, is_expiry_field};
 use cartwheel_ring::Key;
 use futures_util::future::join_all;
-use tokio::sync::{Mutex, MutexGuard};
-use tokio::time::timeout;
 
-use super::attempt::Attempt;
+use super::attempt::{Attempt, Ran};
 use super::execution::Execution;
 use super::freshness::Freshness;
+use super::holds::Holds;
 use super::jobs::reply_of_one;
 use super::rename::Rename;
 use super::replies;
@@ -24,34 +23,7 @@ use crate::store::Failure;
 /// The most keys that a transaction may name, and that a connection may watch.
 pub const MAX_KEYS: usize = 16;
 /// The most that is kept of the replies of each of several keys. It is reserved before the rehearsal.
-const MAX_PART_BYTES: usize = 256 << 10;
-
-const GATES: usize = 1024;
-/// A transaction that has waited so long is answered as if a watched key had changed, and its client tries again.
-const PATIENCE_AT_A_GATE: Duration = Duration::from_secs(1);
-
-/// Lets a node run one transaction at a time of those that write several watched keys in a slot.
-/// Otherwise one could pass its rehearsal between another's writes, and be stopped only at its second key.
-pub struct Gates(Vec<Mutex<()>>);
-
-impl Default for Gates {
-    fn default() -> Self {
-        Self((0..GATES).map(|_| Mutex::new(())).collect())
-    }
-}
-
-impl Gates {
-    async fn enter(&self, parts: &[Part]) -> Result<Option<MutexGuard<'_, ()>>, Failure> {
-        let mut guarded = parts
-            .iter()
-            .filter(|it| it.guard.is_some() && it.may_write());
-        let Some(slot) = guarded.nth(1).map(|it| it.key.slot()) else {
-            return Ok(None);
-        };
-        let entered = timeout(PATIENCE_AT_A_GATE, self.0[usize::from(slot) % GATES].lock());
-        entered.await.map(Some).or(Err(Failure::WatchedKeyChanged))
-    }
-}
+pub const MAX_PART_BYTES: usize = 256 << 10;
 
 pub enum Spanning {
     Watch(Vec<Watched>),
@@ -67,10 +39,38 @@ pub struct Exec {
 }
 
 struct Part {
+    /// Its place among the parts, and so among the keys that are held.
+    at: usize,
     key: Key,
     job: Job,
     guard: Option<Version>,
+    /// What its rehearsal came to, if its key is held.
+    outcome: Option<Outcome>,
+    round: Round,
     reply: Vec<u8>,
+}
+
+/// When a part is written. In this order, what is moved from one key to another is not lost if the other is refused.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Round {
+    /// Each of these goes alone, and its refusal stops the rest.
+    Overflows,
+    Gains,
+    OnlyLoses,
+}
+
+impl Round {
+    fn of(outcome: &Outcome, found: &Found, max_cart_bytes: usize) -> Self {
+        let plan = Plan::of(outcome.changes.iter().cloned());
+        if !(plan.needs()).any(|it| it.purpose == Purpose::Contents && !is_expiry_field(&it.field))
+        {
+            Self::OnlyLoses
+        } else if found.lacks_room_for(&plan, max_cart_bytes) {
+            Self::Overflows
+        } else {
+            Self::Gains
+        }
+    }
 }
 
 impl Spanning {
@@ -127,11 +127,15 @@ impl Exec {
                 execution.wait_until_first().await;
                 let room = several.iter().filter(|it| it.shows_contents()).count() * MAX_PART_BYTES;
                 *permit = MemoryPermit::reserve(execution.client(), Pool::Transactions, room).await;
-                let _gate = execution.environment.store.gates.enter(several).await?;
-                let rehearsals = join_all(several.iter_mut().map(|it| it.rehearse(execution)));
-                rehearsals.await.into_iter().collect::<Result<(), _>>()?;
-                permit.resize(several.iter().map(|it| it.reply.len()).sum());
-                apply_all(several, execution).await?;
+                if self.watched.is_empty() {
+                    apply_all(several, execution, None, permit).await?;
+                } else {
+                    let keys = Vec::from_iter(several.iter().map(|it| it.key.clone()));
+                    let mut holds = Holds::read(execution, keys, freshness).await?;
+                    let outcome = apply_watched(several, execution, &mut holds, permit).await;
+                    holds.release().await;
+                    outcome?;
+                }
             }
         }
 
@@ -166,7 +170,7 @@ impl Exec {
                 self.parts.push((key.clone(), Vec::new()));
             }
         }
-        let part = |(key, mut steps): (Key, Vec<Step>)| {
+        let part = |(at, (key, mut steps)): (usize, (Key, Vec<Step>))| {
             let watched = self.watched.iter().find(|it| it.key == key);
             let guard = watched.map(|it| it.version.get().ok_or(Failure::WatchedKeyChanged));
             if guard.is_some() {
@@ -179,28 +183,57 @@ impl Exec {
                 ..Command::transaction(steps)
             });
             Ok(Part {
+                at,
                 key,
                 job,
                 guard: guard.transpose()?.copied(),
+                outcome: None,
+                round: Round::Gains,
                 reply: Vec::new(),
             })
         };
-        self.parts.drain(..).map(part).collect()
+        self.parts.drain(..).enumerate().map(part).collect()
     }
 }
 
-async fn apply_all(parts: &mut [Part], execution: Execution<'_>) -> Result<(), Failure> {
-    let writes = parts.iter_mut().filter(|it| it.may_write());
-    let mut writes = Vec::from_iter(writes);
-    // Of two transactions that saw the same keys alike, the first key then stops one.
-    writes.sort_by_key(|it| (it.guard.is_none(), it.guard.map(|_| it.key.clone())));
-    let guarded = writes.partition_point(|it| it.guard.is_some());
-    // What is moved from one key to another is then not lost if the other is full.
-    writes[guarded..].sort_by_key(|it| it.only_takes());
+async fn apply_watched(
+    parts: &mut [Part],
+    execution: Execution<'_>,
+    holds: &mut Holds<'_>,
+    permit: &mut MemoryPermit,
+) -> Result<(), Failure> {
+    for (part, found) in parts.iter().zip(&holds.found) {
+        part.attempt(execution).check_guard(found)?;
+    }
+    if parts.iter().any(Part::may_write) {
+        match holds.take().await {
+            // Its client then tries again.
+            Err(Failure::Overtaken) => return Err(Failure::WatchedKeyChanged),
+            taken => taken?,
+        }
+    }
+    apply_all(parts, execution, Some(holds), permit).await
+}
+
+async fn apply_all(
+    parts: &mut [Part],
+    execution: Execution<'_>,
+    holds: Option<&Holds<'_>>,
+    permit: &mut MemoryPermit,
+) -> Result<(), Failure> {
+    let mut parts = Vec::from_iter(parts);
+    let rehearsals = join_all(parts.iter_mut().map(|it| it.rehearse(execution, holds)));
+    rehearsals.await.into_iter().collect::<Result<(), _>>()?;
+    permit.resize(parts.iter().map(|it| it.reply.len()).sum());
+
+    parts.retain(|it| {
+        it.may_write() && (it.outcome.as_ref()).is_none_or(|it| !it.changes.is_empty())
+    });
+    parts.sort_by_key(|it| it.round);
     let mut has_written = false;
-    for round in writes.chunk_by_mut(|a, b| a.guard.is_none() && a.only_takes() == b.only_takes()) {
+    for round in parts.chunk_by_mut(|a, b| a.round == b.round && a.round != Round::Overflows) {
         let is_all_so_far = !has_written && round.len() == 1;
-        let outcomes = join_all(round.iter_mut().map(|it| it.apply(execution))).await;
+        let outcomes = join_all(round.iter_mut().map(|it| it.apply(execution, holds))).await;
         match outcomes.into_iter().collect() {
             Ok(()) => has_written = true,
             Err(failure) if is_all_so_far => return Err(failure),
@@ -220,11 +253,6 @@ impl Part {
         steps.any(|it| it.shows_contents() && !matches!(it, Step::Show(View::Exists)))
     }
 
-    fn only_takes(&self) -> bool {
-        let mut steps = self.job.commands()[0].steps.iter();
-        steps.all(|it| it.is_removal() || it.shows_contents() || matches!(it, Step::Lower { .. }))
-    }
-
     fn attempt<'a>(&'a self, execution: Execution<'a>) -> Attempt<'a> {
         Attempt {
             guard: self.guard.as_ref(),
@@ -232,13 +260,47 @@ impl Part {
         }
     }
 
-    async fn rehearse(&mut self, execution: Execution<'_>) -> Result<(), Failure> {
-        let ran = self.attempt(execution).rehearse(MAX_PART_BYTES).await;
-        self.keep(reply_of_one(ran)?)
+    async fn rehearse(
+        &mut self,
+        execution: Execution<'_>,
+        holds: Option<&Holds<'_>>,
+    ) -> Result<(), Failure> {
+        let snapshot;
+        let attempt = self.attempt(execution);
+        let found = match holds {
+            Some(holds) => &holds.found[self.at],
+            None => match attempt.read_in_order(None).await {
+                Ok(read) => {
+                    snapshot = read;
+                    &snapshot.found
+                }
+                Err(halt) => return reply_of_one(Err(halt)).map(drop),
+            },
+        };
+        let outcome = attempt.rehearse(found, holds.is_some()).await?;
+        let max_cart_bytes = execution.environment.store.handle.cluster().max_cart_bytes;
+        self.round = Round::of(&outcome, found, max_cart_bytes);
+        let ran = Ran {
+            answers: outcome.answers.clone(),
+            ..Ran::default()
+        };
+        self.outcome = holds.and(Some(outcome));
+        self.keep(reply_of_one(Ok(ran))?)
     }
 
-    async fn apply(&mut self, execution: Execution<'_>) -> Result<(), Failure> {
-        let ran = self.attempt(execution).run().await;
+    async fn apply(
+        &mut self,
+        execution: Execution<'_>,
+        holds: Option<&Holds<'_>>,
+    ) -> Result<(), Failure> {
+        let ran = match holds.zip(self.outcome.take()) {
+            Some((holds, outcome)) => {
+                self.attempt(execution)
+                    .perform(holds, self.at, outcome)
+                    .await
+            }
+            None => self.attempt(execution).run().await,
+        };
         self.keep(reply_of_one(ran)?)
     }
 

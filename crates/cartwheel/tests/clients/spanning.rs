@@ -1,6 +1,8 @@
 //! `WATCH`, `RENAME` and transactions on several keys, in races and faults.
 
+use std::sync::Barrier;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use cartwheel_harness::{Cluster, Spec};
@@ -92,8 +94,20 @@ fn a_line_that_is_moved_to_a_full_cart_stays_where_it_was() -> Result<()> {
     let replies = redis.pipeline(&commands)?;
     assert_has(&replies[4], "-ERR this write would grow");
     assert_eq!(replies[5].to_string(), "1");
+    let by_script = "EVAL redis.call('hset',KEYS[1],'mug',string.rep('x',100000)) 1 {ada}:later";
+    for (first, beside, keep) in [
+        ("PING", "HLEN {ada}:cart", by_script),
+        ("WATCH {ada}:cart", "HLEN {ada}:cart", &keep),
+        ("PING", "HSET {ada}:cart edited 1", &keep),
+    ] {
+        let replies =
+            redis.pipeline(&[first, "MULTI", "HDEL {ada}:cart mug", beside, keep, "EXEC"])?;
+        assert_eq!(redis.say("HGETALL {ada}:cart")?, "[mug 1]");
+        assert_has(&replies[5], "-ERR this write would grow");
+    }
     let replies = redis.pipeline(&["MULTI", "HSET {ada}:cart pen 1", &keep, "EXEC"])?;
-    assert_has(&replies[3], "-UNCONFIRMED some of");
+    assert_has(&replies[3], "-ERR this write would grow");
+    assert_eq!(redis.say("HGETALL {ada}:cart")?, "[mug 1]");
     Ok(())
 }
 
@@ -152,5 +166,154 @@ fn racing_transactions_on_two_watched_keys_apply_whole_or_not_at_all_through_one
     let mugs = redis.say("HGET {ada}:cart mug")?;
     assert!(mugs.parse::<u32>()? > 0);
     assert_eq!(redis.say("HGET {ada}:wishes mug")?, mugs);
+    Ok(())
+}
+
+/// Has two connections send their commands at once, the second a little later each time, on new keys in place of `#`.
+/// `is_right` gets the last reply of each, and that of `read`. Only a node so starved that a hold lapses may get one wrong.
+fn race(
+    fill: &str,
+    sides: [&[&str]; 2],
+    read: &str,
+    is_right: fn([&str; 3]) -> bool,
+) -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
+    let east = [NODE, "east-2"];
+    cluster.slow_down(
+        &["central-1", "central-2", "west-1", "west-2"],
+        Duration::from_millis(5),
+    )?;
+    let mut connections = [redis(&cluster)?, redis(&cluster)?];
+    let (mut wrong, mut took) = (Vec::new(), Duration::ZERO);
+    for number in 0..60 {
+        let named = |command: &str| command.replace('#', &format!("{{{number}}}"));
+        connections[0].call(&named(fill))?;
+        let (start, began) = (&Barrier::new(2), Instant::now());
+        let delays = [Duration::ZERO, took * (number % 20) / 20];
+        let last_replies = thread::scope(|scope| {
+            let racers = connections.iter_mut().zip(sides).zip(delays);
+            let racers = Vec::from_iter(racers.map(|((redis, commands), delay)| {
+                scope.spawn(move || {
+                    let mut last = String::new();
+                    for command in commands {
+                        if *command == GO {
+                            start.wait();
+                            thread::sleep(delay);
+                        } else {
+                            last = redis.say(&named(command)).unwrap();
+                        }
+                    }
+                    last
+                })
+            }));
+            Vec::from_iter(racers.into_iter().map(|it| it.join().unwrap()))
+        });
+        if number % 20 == 0 {
+            took = began.elapsed();
+        }
+        let left = connections[0].say(&named(read))?;
+        if !is_right([&last_replies[0], &last_replies[1], &left]) {
+            wrong.push((last_replies, left));
+        }
+    }
+    let excused = total(&cluster, &east, "cartwheel_turns_lost_total")?
+        + total(&cluster, &east, "cartwheel_holds_lapsed_total")?;
+    assert!(wrong.len() as f64 <= excused, "{wrong:?}");
+    Ok(())
+}
+
+fn total(cluster: &Cluster, nodes: &[&str], metric: &str) -> Result<f64> {
+    nodes
+        .iter()
+        .map(|it| cluster.client(it).metric(metric, &[]))
+        .sum()
+}
+
+/// The race begins here.
+const GO: &str = "go";
+
+#[test]
+fn a_second_rename_wipes_no_add_that_follows_the_first() -> Result<()> {
+    let first = [GO, "RENAME guest# ada#", "HINCRBY ada# pen 1"];
+    race(
+        "HSET guest# mug 1",
+        [&first, &first[..2]],
+        "HGETALL ada#",
+        |[.., left]| left == "[mug 1 pen 1]",
+    )
+}
+
+#[test]
+fn a_rename_undoes_no_removal() -> Result<()> {
+    let sides = [&[GO, "RENAME guest# ada#"][..], &[GO, "HDEL guest# mug"]];
+    race(
+        "HSET guest# mug 1 pen 1",
+        sides,
+        "HEXISTS ada# mug",
+        |replies| matches!(replies, ["+OK", ":1", ":0"] | ["+OK", ":0", ":1"]),
+    )
+}
+
+#[test]
+fn a_watched_transaction_applies_whole_or_answers_nil_beside_a_plain_write() -> Result<()> {
+    let moves = [
+        "WATCH a# b#",
+        "MULTI",
+        "HSET a# mug 1",
+        "HDEL b# mug",
+        GO,
+        "EXEC",
+    ];
+    race(
+        "HSET b# mug 1",
+        [&moves, &[GO, "HINCRBY b# pen 1"]],
+        "HLEN a#",
+        |replies| matches!(replies, ["[:1 :1]", _, ":1"] | ["*-1", _, ":0"]),
+    )
+}
+
+#[test]
+fn of_two_transactions_that_each_write_what_the_other_watches_one_succeeds() -> Result<()> {
+    let coupon = ["WATCH points#", "MULTI", "SET coupon# 1", GO, "EXEC"];
+    let points = ["WATCH coupon#", "MULTI", "SET points# 1", GO, "EXEC"];
+    race(
+        "PING",
+        [&coupon, &points],
+        "EXISTS coupon# points#",
+        |replies| matches!(replies, ["[+OK]", "*-1", ":1"] | ["*-1", "[+OK]", ":1"]),
+    )
+}
+
+/// If they took their holds in different orders, each would wait for another's to lapse.
+#[test]
+fn transactions_through_different_nodes_do_not_wait_for_each_other() -> Result<()> {
+    const TRIES: u32 = 20;
+    let cluster = Cluster::start(Spec {
+        datacenters: vec!["east".into()],
+        nodes_per_dc: 3,
+        ..Spec::new(BINARY)
+    })?;
+    let watch = &String::from_iter((0..16).map(|it| format!(" {{ada}}{it}")));
+    let (nodes, start) = (["east-1", "east-2", "east-3"], &Barrier::new(3));
+    thread::scope(|scope| {
+        for name in nodes {
+            let mut redis = Redis::connect(cluster.node(name).redis_addr).unwrap();
+            scope.spawn(move || {
+                for _ in 0..TRIES {
+                    redis
+                        .pipeline(&[&*format!("WATCH{watch}"), "MULTI", "INCR {ada}0"])
+                        .unwrap();
+                    start.wait();
+                    redis.say("EXEC").unwrap();
+                }
+            });
+        }
+    });
+    let lapsed = total(&cluster, &nodes, "cartwheel_holds_lapsed_total")?;
+    assert!(lapsed < f64::from(TRIES / 2), "{lapsed} holds have lapsed");
+    assert!(redis(&cluster)?.say("GET {ada}0")?.parse::<u32>()? >= TRIES / 2);
     Ok(())
 }

@@ -2,9 +2,11 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::readers::Question;
 use crate::serve::{Reading, Untaken};
+use crate::timing::serve::LATE_WORK;
 
 /// Comes with the answer to a read that is [for an edit](crate::Read::is_for_edit).
 #[derive(Clone)]
@@ -34,6 +36,8 @@ pub struct InTurn {
 impl InTurn {
     /// A write that says it has been overtaken so often is merged as it is, out of turn.
     pub const MOST_HOLDS: u8 = 3;
+    /// How long the last of those holds lasts.
+    pub const LONGEST_HOLD: Duration = LATE_WORK.saturating_mul(Self::MOST_HOLDS as u32);
     /// One that must keep its turn is worked out so often at most.
     const MOST_TRIES: u8 = 12;
 

@@ -5,6 +5,7 @@ mod basis;
 mod busy_keys;
 mod convoy;
 mod expiring;
+mod hold;
 mod leased_read;
 mod looking;
 mod readers;
@@ -20,6 +21,7 @@ use cartwheel_ring::{Key, NodeId};
 pub use self::basis::{Basis, InTurn};
 use self::busy_keys::BusyKeys;
 use self::expiring::Expiries;
+use self::hold::Holding;
 use self::looking::Looks;
 use self::readers::{Asker, ReadConvoys, Readers};
 use self::recount::Recounts;
@@ -68,6 +70,7 @@ pub(crate) struct Coordinator {
 enum UnderWay {
     Read(Box<Readers>),
     Write(Box<Writing>),
+    Hold(Box<Holding>),
     Inspection(Ticket, Box<Inspection>),
     Listing(Ticket, Box<Listing>),
 }
@@ -95,6 +98,7 @@ impl UnderWay {
         match self {
             Self::Read(readers) => readers.advance(local, desk),
             Self::Write(writing) => writing.advance(local, desk),
+            Self::Hold(holding) => holding.advance(local, desk),
             Self::Inspection(ticket, inspection) => {
                 let reply = inspection.advance(&mut local.turn(), &mut desk.wake);
                 conclude(local, *ticket, reply)
@@ -119,6 +123,7 @@ impl UnderWay {
                 .reading
                 .hear(&mut local.turn(), from, tag.round, reply),
             Self::Write(writing) => return writing.hear(local, desk, from, tag, reply),
+            Self::Hold(holding) => return holding.hear(local, desk, from, tag, reply),
             Self::Inspection(_, inspection) => inspection.hear(from, reply),
             Self::Listing(_, listing) => listing.hear(local.now, from, tag.round, reply),
         }
@@ -170,6 +175,14 @@ impl Coordinator {
             Request::Read(read) => {
                 Readers::join(local, &mut desk.read_convoys, Asker::Client(ticket), read)
             }
+            Request::Write(crate::Write {
+                key,
+                turn: Some(turn),
+                only_holds: true,
+                ..
+            }) => self.begin(local, |local, id| {
+                UnderWay::Hold(Holding::new(local, id, ticket, key, turn).into())
+            }),
             Request::Write(ref write) if let Some(turn) = write.ended_turn() => {
                 return write::pass(local, ticket, &write.key, turn);
             }
@@ -323,7 +336,9 @@ impl Coordinator {
                     local.abandon(*ticket);
                     Progress::Done
                 }
-                UnderWay::Listing(..) | UnderWay::Inspection(..) => Progress::UnderWay,
+                UnderWay::Listing(..) | UnderWay::Inspection(..) | UnderWay::Hold(_) => {
+                    Progress::UnderWay
+                }
             };
             progress == Progress::UnderWay
         });

@@ -360,6 +360,19 @@ impl<'a> MeasuredCart<'a> {
     }
 }
 
+impl Found {
+    /// Whether a write that is built on this read is likely to be refused for the cart's size.
+    pub fn lacks_room_for(&self, plan: &Plan, max_cart_bytes: usize) -> bool {
+        let limit = max_cart_bytes + self.decoded.taken_bytes();
+        overflows(
+            MeasuredCart::of(&self.decoded),
+            plan,
+            Some(&self.context()),
+            limit,
+        )
+    }
+}
+
 /// Whether a write would leave the cart over the limit, and larger than it was.
 ///
 /// One that only changes the quantities of existing lines never does, though 10 is a byte longer than 9: a shopper must

@@ -446,7 +446,7 @@ impl Errand {
     }
 
     /// The owner at which the write is to take its turn, while there is hope of that.
-    fn keeper(&self, turn: &Turn, bytes: usize, duty: Duty) -> Option<NodeId> {
+    pub fn keeper(&self, turn: &Turn, bytes: usize, duty: Duty) -> Option<NodeId> {
         if !self.takes_turn || (self.visits.iter()).any(|it| it.standing != Standing::Prompt) {
             return None;
         }

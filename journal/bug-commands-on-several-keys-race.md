@@ -1,0 +1,49 @@
+# `RENAME` and watched transactions raced with other commands
+
+*2027-01-09. Status: fixed while commands take turns.*
+
+## How it showed
+
+Independent testing by a model, of the Redis protocol, found five cases. None needs a fault.
+
+| Race | Outcome |
+|---|---|
+| Two `RENAME`s of one key, and an add after the first's answer | The add was in neither key, 21 times of 100 |
+| `RENAME`, and a removal or checkout of the old key | Both succeeded, and the new key had what was removed |
+| `RENAME`, and `SET XX KEEPTTL` of the old key | The old key stayed, with no deadline |
+| A transaction on two watched keys, and a plain write | Only one key was written, 95 times of 200 |
+| Two transactions that each watch the key which the other writes | Both succeeded |
+
+## Cause
+
+Each key took its turn by itself. `RENAME` copied one read of the old key and never looked again. A watched key was compared at its own turn, after others were written, and one that was not written had no turn.
+
+## Fix
+
+Both now read all their keys together, and then hold each at its home, in the order of their names (`api/src/redis/holds.rs`). They work from the copies that the homes send, write, and let go.
+A hold is an edit that needs no dots and claims to have read no copy (`protocol/src/coordinator/hold.rs`). A home answers that as it does any edit that is overtaken, so no message has changed. The gates, which ordered one node's transactions, are gone.
+
+A hold lasts 0.45 s. A command that has used a third of that on getting its other keys lets go and tries again. After four tries in a line of over 0.7 s, `EXEC` answers nil and `RENAME` fails with nothing written.
+
+A transaction holds the keys that it only writes, too. Otherwise two that each write what the other watches would wait for each other's hold to lapse, and both succeed.
+
+## Wrong guess
+
+That `Key` sorts alike on every node. It sorts by a hash that does not. Six clients through three nodes then waited for each other's holds to lapse: 4 transactions succeeded in 10 s, and one took 4.1 s.
+Sorted by name, 124 did, and the longest took 0.08 s. The old order of writes had the same mistake.
+
+## Tests
+
+`a_second_rename_wipes_no_add_that_follows_the_first`, `a_rename_undoes_no_removal`, `a_watched_transaction_applies_whole_or_answers_nil_beside_a_plain_write`,
+`of_two_transactions_that_each_write_what_the_other_watches_one_succeeds` and `transactions_through_different_nodes_do_not_wait_for_each_other`.
+
+## Cost
+
+- A round trip within the data center for each key. The second read of each written key is saved.
+- Other writes to those keys wait until the command is done, or for 0.45 s if its node dies.
+- With 60 clients renaming one cart among three keys without a break, 60 of 1,921 renames were refused. With six, none was.
+- The keys of one such command must fit in 32 MiB together.
+
+## What is left
+
+A fault can make a hold lapse between the writes. If another write then changes a key, the command answers `-UNCONFIRMED`. Commands in two data centers take no turns, as before.
