@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
-use ureq::config::ConfigBuilder;
+use ureq::config::{Config, ConfigBuilder};
+use ureq::http::Uri;
 use ureq::tls::TlsConfig;
 use ureq::typestate::AgentScope;
+use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver};
+use ureq::unversioned::transport::{DefaultConnector, NextTimeout};
 
 use crate::{Metrics, Status, Trust};
 
@@ -20,6 +23,9 @@ pub struct Client {
     agent: ureq::Agent,
     scheme: String,
     host: String,
+    /// What the certificate must be for, if not `host`.
+    known_as: Option<String>,
+    header: Option<(&'static str, String)>,
     token: Option<String>,
     advice: Advice,
 }
@@ -67,6 +73,8 @@ impl Client {
             agent,
             scheme: scheme.into(),
             host: host.into(),
+            known_as: None,
+            header: None,
             token: None,
             advice: Advice::default(),
         }
@@ -101,12 +109,34 @@ impl Client {
         Self { advice, ..self }
     }
 
+    /// Sends this header with every request.
+    pub fn with_header(self, name: &'static str, value: &str) -> Self {
+        let header = Some((name, value.into()));
+        Self { header, ..self }
+    }
+
     /// A client of another node, with the same settings and credentials.
     pub fn at(&self, host: &str) -> Self {
         Self {
+            agent: self.agent.config().clone().into(),
             host: host.into(),
+            known_as: None,
             ..self.clone()
         }
+    }
+
+    /// Such clients, to be tried in turn. Over TLS there are two:
+    /// the node's certificate may be for its own address, or be one that all nodes share, for this client's host.
+    pub fn ways_to(&self, host: &str) -> impl Iterator<Item = Self> + use<> {
+        let name = self.known_as.as_ref().unwrap_or(&self.host);
+        let (direct, config) = (self.at(host), self.agent.config().clone());
+        let address = format!("https://{host}").parse().ok();
+        let shared = address.filter(|_| self.scheme == "https").map(|it| Self {
+            agent: ureq::Agent::with_parts(config, DefaultConnector::new(), Detour(it)),
+            known_as: Some(name.clone()),
+            ..direct.clone()
+        });
+        std::iter::once(direct).chain(shared)
     }
 
     pub fn status(&self) -> Result<Status> {
@@ -154,12 +184,18 @@ impl Client {
             agent,
             scheme,
             host,
+            known_as,
+            header,
             token,
             advice,
         } = self;
+        let name = known_as.as_ref().unwrap_or(host);
         let mut request = ureq::http::Request::builder()
             .method(method)
-            .uri(format!("{scheme}://{host}{path}"));
+            .uri(format!("{scheme}://{name}{path}"));
+        if let Some((name, value)) = header {
+            request = request.header(*name, value);
+        }
         for (name, value) in headers {
             request = request.header(*name, *value);
         }
@@ -193,6 +229,21 @@ impl Client {
             explanation,
         }
         .into())
+    }
+}
+
+/// Finds every name at this one address.
+#[derive(Debug)]
+struct Detour(Uri);
+
+impl Resolver for Detour {
+    fn resolve(
+        &self,
+        _: &Uri,
+        config: &Config,
+        timeout: NextTimeout,
+    ) -> Result<ResolvedSocketAddrs, ureq::Error> {
+        DefaultResolver::default().resolve(&self.0, config, timeout)
     }
 }
 

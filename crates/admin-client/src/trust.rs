@@ -22,7 +22,10 @@ impl Trust {
 
     pub fn from_pem_file(path: &Path) -> Result<Self> {
         let pem = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let roots: Vec<_> = CertificateDer::pem_slice_iter(&pem).flatten().collect();
+        let (pem, ..) = encoding_rs::UTF_8.decode(&pem);
+        let roots: Vec<_> = CertificateDer::pem_slice_iter(pem.as_bytes())
+            .flatten()
+            .collect();
         ensure!(
             !roots.is_empty(),
             "{} must hold a certificate in PEM",

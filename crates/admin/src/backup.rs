@@ -29,6 +29,8 @@ use crate::roll_call::Order;
 
 /// Holds the number of the backup's cut, which names a cluster that is restored from its copies.
 pub const BACKUP_ID_FILE: &str = "backup-id";
+/// Holds the same and a line end, so that damage to either shows. Earlier releases wrote none.
+pub const BACKUP_ID_CHECK_FILE: &str = "backup-id.check";
 /// Says which writes the copies of one backup hold together.
 pub const COVERAGE_FILE: &str = "coverage.txt";
 
@@ -48,6 +50,12 @@ const COPY_PATIENCE: Duration = Duration::from_secs(60);
 const COVERAGE_PATIENCE: Duration = Duration::from_millis(350);
 /// Beyond this a node forgets its oldest part that is not being copied, or else takes no new one.
 const MOST_PARTS: usize = 8;
+/// A node reports the names of no more of its old copies. It overwrites none in any case.
+const MOST_NAMES: usize = 1000;
+/// A backup directory that hangs must not keep a node out of the cut.
+const LISTING_PATIENCE: Duration = Duration::from_secs(1);
+/// Where [`create_whole`] works, in a directory that exists.
+const INNER_DRAFT: &str = "copy.partial";
 pub(crate) const DISK_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// A node's parts in the latest cuts, oldest first.
@@ -100,12 +108,29 @@ impl Admin {
                 founded: status.founded,
                 votes_in: node.voting_partitions().map(|it| it.0).collect(),
                 catching_up: status.catching_up as u64,
+                names_taken: Vec::new(),
             }
         });
         let prepared = prepared.await?;
         // The node votes as soon as it has merged rows. A cut has only those that have gone to the disk.
-        let synced = timeout(SYNC_PATIENCE, self.wait_for_sync()).await;
-        Ok(synced.ok().transpose()?.map(|_| prepared))
+        let synced = timeout(SYNC_PATIENCE, self.wait_for_sync());
+        let (synced, names_taken) = tokio::join!(synced, self.names_taken());
+        Ok(synced.ok().transpose()?.map(|_| Prepared {
+            names_taken,
+            ..prepared
+        }))
+    }
+
+    async fn names_taken(&self) -> Vec<String> {
+        let (backup_dir, node) = (self.backup_dir.clone(), self.name.clone());
+        let list = spawn_blocking(move || {
+            let backups = fs::read_dir(backup_dir).into_iter().flatten().flatten();
+            let own = backups.filter(|it| !is_free(&it.path().join(&node)));
+            let names = own.filter_map(|it| it.file_name().into_string().ok());
+            names.take(MOST_NAMES).collect()
+        });
+        let names = timeout(LISTING_PATIENCE, list).await;
+        names.ok().and_then(Result::ok).unwrap_or_default()
     }
 
     /// Has these members cut their disks as of one moment. The `slow` ones raise their barriers first.
@@ -244,6 +269,7 @@ impl Admin {
                 cut.move_to(draft)?;
                 // Damage that the scrub has yet to find is copied with the rest.
                 cartwheel_storage::verify(draft).context("the copy is not sound")?;
+                write_note(draft, BACKUP_ID_CHECK_FILE, &format!("{number:x}\n"))?;
                 Ok(write_note(draft, BACKUP_ID_FILE, &format!("{number:x}"))?)
             };
             let shown = path.display().to_string();
@@ -301,27 +327,55 @@ fn holdings(node: &Node, started_at: SystemTime) -> Holdings {
     }
 }
 
+/// A new volume has a `lost+found`.
+fn is_free(folder: &Path) -> bool {
+    let is_litter =
+        |entry: fs::DirEntry| entry.file_name() == "lost+found" || entry.file_name() == INNER_DRAFT;
+    fs::read_dir(folder).map_or(true, |mut entries| {
+        entries.all(|it| it.is_ok_and(is_litter))
+    })
+}
+
 /// Has `fill` create a directory beside `target`, then renames it, so that half a copy is never
 /// taken for a whole one. `target` must be missing or empty.
+///
+/// One that exists may be a mount point or a link, which no rename can replace, so it is filled from within.
 pub fn create_whole(
     target: &Path,
     fill: impl FnOnce(&Path) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let is_free = fs::read_dir(target).map_or(true, |mut entries| entries.next().is_none());
     ensure!(
-        is_free,
+        is_free(target),
         "it already holds something, which is never overwritten"
     );
+    let make = |draft: &Path, publish: &dyn Fn() -> io::Result<()>| {
+        _ = fs::remove_dir_all(draft);
+        let made = fill(draft).and_then(|()| Ok(publish()?));
+        made.inspect_err(|_| _ = fs::remove_dir_all(draft))
+    };
+    if target.is_dir() {
+        let draft = target.join(INNER_DRAFT);
+        return make(&draft, &|| move_contents(&draft, target));
+    }
     let parent = target.parent().context("it has no parent directory")?;
     let existing = (parent.ancestors()).position(Path::exists);
     fs::create_dir_all(parent)?;
     let draft = target.with_added_extension("partial");
-    _ = fs::remove_dir_all(&draft);
-    fill(&draft).inspect_err(|_| _ = fs::remove_dir_all(&draft))?;
-    fs::rename(&draft, target)?;
+    make(&draft, &|| fs::rename(&draft, target))?;
     // The name of each new folder is in the one above it.
     for folder in parent.ancestors().take(1 + existing.unwrap_or(0)) {
         File::open(folder)?.sync_all()?;
     }
     Ok(())
+}
+
+/// The identity goes last, since it is what makes a copy count as finished.
+fn move_contents(draft: &Path, target: &Path) -> io::Result<()> {
+    let mut entries = fs::read_dir(draft)?.collect::<io::Result<Vec<_>>>()?;
+    entries.sort_by_key(|it| it.file_name() == "identity");
+    for entry in entries {
+        fs::rename(entry.path(), target.join(entry.file_name()))?;
+        File::open(target)?.sync_all()?;
+    }
+    fs::remove_dir(draft)
 }

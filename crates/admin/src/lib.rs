@@ -12,6 +12,7 @@ mod dismissals;
 mod forecast;
 mod health;
 mod history;
+mod hung_disk;
 mod members;
 mod metrics;
 mod orders;
@@ -24,6 +25,7 @@ mod stopping;
 mod upgrade;
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -35,7 +37,9 @@ use tracing_appender::non_blocking::ErrorCounter;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub use backup::{BACKUP_ID_FILE, COVERAGE_FILE, check_backup_name, create_whole};
+pub use backup::{
+    BACKUP_ID_CHECK_FILE, BACKUP_ID_FILE, COVERAGE_FILE, check_backup_name, create_whole,
+};
 
 #[derive(Debug, Clone, clap::Args)]
 #[group(id = "admin")]
@@ -71,6 +75,7 @@ struct Admin {
     samples: Mutex<history::Samples>,
     history_last_asked: tokio::sync::Mutex<tokio::time::Instant>,
     backups: Mutex<backup::Backups>,
+    disk_hangs: AtomicBool,
 }
 
 /// Starts answering other nodes' roll calls, and returns the routes for the HTTP listener, which
@@ -102,12 +107,14 @@ pub fn start(
         samples: Mutex::default(),
         history_last_asked: tokio::time::Instant::now().into(),
         backups: Mutex::default(),
+        disk_hangs: AtomicBool::default(),
     });
     tokio::spawn(admin.clone().hear_asides());
     tokio::spawn(admin.clone().keep_history());
     let patience = Duration::from_secs(options.bad_sector_after);
     tokio::spawn(admin.clone().mind_bad_sectors(patience));
     tokio::spawn(admin.clone().mind_originals());
+    tokio::spawn(admin.clone().watch_syncs());
     OpenApiRouter::new()
         .routes(routes!(metrics::metrics))
         .routes(routes!(members::status))
@@ -153,6 +160,7 @@ impl Admin {
             .is_some_and(|it| it.verb == Verb::Retire);
         api::Shape {
             cluster: file.id.clone(),
+            cluster_in_full: Some(file.full_name()),
             replicas: if is_retiring {
                 terms.seats
             } else {

@@ -52,10 +52,11 @@ impl LatestPage {
 }
 
 async fn make_page(admin: Arc<Admin>) -> Result<String, Problem> {
-    let (status, counters) = admin
+    let (mut status, counters) = admin
         .handle
         .with_node(|node, _| (node.status(), node.counters()))
         .await?;
+    status.disk_works &= !admin.disk_hangs();
     let tallies = admin.handle.with_meter(|meter, _| meter.since_start());
     let datacenters = (admin.handle)
         .with_node(|node, _| node.ring().datacenters().in_use(node.members()))
@@ -142,7 +143,7 @@ impl Page {
         for (name, help, value) in [
             ("founded", "1 once the node knows that its member list is the real cluster's", status.founded.into()),
             ("settled", "1 if the node has nothing to catch up on, hand off or move", status.settled.into()),
-            ("disk_works", "0 while the disk has failed, and the node confirms no write", status.disk_works.into()),
+            ("disk_works", "0 while the disk has failed or hangs, and the node confirms no write", status.disk_works.into()),
             ("disk_full", "1 while the disk is short of room, and the node stores no write", status.disk_is_full.into()),
             ("owned_partitions", "Partitions that this node owns", status.owned_partitions as u64),
             ("leased_partitions", "Owned partitions whose reads it can answer alone", status.leased_partitions as u64),

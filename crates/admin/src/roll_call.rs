@@ -262,7 +262,11 @@ impl Admin {
             }
             Order::Votes => to_raw_value(&self.handle.with_node(|node, _| Votes::of(node)).await?),
             Order::Duties => {
-                to_raw_value(&self.handle.with_node(|node, _| Duties::of(node)).await?)
+                let hangs = self.disk_hangs();
+                let duties = self
+                    .handle
+                    .with_node(move |node, _| Duties::of(node, hangs));
+                to_raw_value(&duties.await?)
             }
             Order::Release => to_raw_value(&self.release().await?),
             Order::Raise { level } => to_raw_value(&self.raise_level(level).await?),

@@ -41,15 +41,18 @@ pub(crate) struct Duties {
 }
 
 impl Duties {
-    pub fn of(node: &Node) -> Self {
+    /// A disk that hangs is relied on no more than one that has failed.
+    pub fn of(node: &Node, disk_hangs: bool) -> Self {
         let status = node.status();
-        let covers = node.voting_partitions().filter(|it| node.is_cover(*it));
+        let votes = || node.voting_partitions().filter(|_| !disk_hangs);
+        let in_care = node.partitions_in_care().filter(|_| !disk_hangs);
+        let covers = votes().filter(|it| node.is_cover(*it));
         Self {
             members_digest: node.members().digest(),
-            stores: status.disk_works && !status.disk_is_full,
-            votes: node.voting_partitions().map(|it| it.0).collect(),
+            stores: status.disk_works && !status.disk_is_full && !disk_hangs,
+            votes: votes().map(|it| it.0).collect(),
             covers: covers.map(|it| it.0).collect(),
-            takes_care_of: node.partitions_in_care().map(|it| it.0).collect(),
+            takes_care_of: in_care.map(|it| it.0).collect(),
             owes: node.owners_that_lack_writes(),
         }
     }

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use cartwheel_admin::api::{self, Outcomes, Prepared};
-use cartwheel_admin::{BACKUP_ID_FILE, COVERAGE_FILE, check_backup_name, create_whole};
+use cartwheel_admin::{
+    BACKUP_ID_CHECK_FILE, BACKUP_ID_FILE, COVERAGE_FILE, check_backup_name, create_whole,
+};
 use cartwheel_storage::{copy_synced, mark_restored, restored_as};
 use serde_json::json;
 
@@ -39,7 +41,7 @@ impl Backup {
         check_backup_name(&self.name).map_err(anyhow::Error::msg)?;
         let client = self.connection.open()?;
         let shape = fetch_overview(&client)?.shape;
-        let (cut, mut witnesses) = cut(&client, &shape)?;
+        let (cut, mut witnesses) = cut(&client, &shape, &self.name)?;
         let name = encode(&self.name);
         let path = format!("/v1/admin/backups/{name}?cut={cut}");
         let copies = make_copies(&client, &path, &witnesses)?;
@@ -96,14 +98,29 @@ fn prepare(client: &Client, began: Instant) -> Result<Outcomes<Prepared>> {
     }
 }
 
+/// Copies of two backups under one name would be restored as two clusters, and each would confirm writes.
+fn ensure_is_new(name: &str, members: &Outcomes<Prepared>) -> Result<()> {
+    let holders =
+        (members.nodes.iter()).filter(|said| said.outcome.names_taken.iter().any(|it| it == name));
+    let holders = Vec::from_iter(holders.map(|said| &*said.node));
+    ensure!(
+        holders.is_empty(),
+        "there is already a backup called {name} on {}, so this one would be incomplete and mixed with it. Nothing \
+         was copied. Choose a new name, or delete those copies",
+        holders.join(", ")
+    );
+    Ok(())
+}
+
 /// Has the members cut their disks, and again if another cut might hold more. Returns the last cut's number.
-fn cut(client: &Client, shape: &api::Shape) -> Result<(i64, Vec<Witness>)> {
+fn cut(client: &Client, shape: &api::Shape, name: &str) -> Result<(i64, Vec<Witness>)> {
     let mut cuts_left = MOST_CUTS;
     let began = Instant::now();
     // Those who were late for a cut that could not do without them.
     let mut slow = HashSet::new();
     loop {
         let before = prepare(client, began)?;
+        ensure_is_new(name, &before)?;
         // Writes wait for each node that is asked, so ask none that has just been silent.
         let names = before.nodes.iter().map(|said| &*said.node);
         let (late, prompt): (Vec<_>, Vec<_>) = names.partition(|name| slow.contains(*name));
@@ -222,7 +239,12 @@ impl Restore {
                      what can be read of this one, and lose any write that only the rest held, add --salvage"
                 );
             }
-            for file in [BACKUP_ID_FILE, COVERAGE_FILE, UNCOUNTED_FILE] {
+            for file in [
+                BACKUP_ID_FILE,
+                BACKUP_ID_CHECK_FILE,
+                COVERAGE_FILE,
+                UNCOUNTED_FILE,
+            ] {
                 _ = fs::remove_file(draft.join(file));
             }
             Ok(name
@@ -273,7 +295,18 @@ impl Restore {
                 );
                 "copy".into()
             }
-            (None, id) => id.with_context(|| format!("cannot read {}", id_file.display()))?,
+            (None, id) => {
+                let id = id.with_context(|| format!("cannot read {}", id_file.display()))?;
+                let check_file = self.backup.join(BACKUP_ID_CHECK_FILE);
+                ensure!(
+                    !check_file.try_exists()?
+                        || fs::read(&check_file)? == format!("{id}\n").as_bytes(),
+                    "{} or {BACKUP_ID_CHECK_FILE} is damaged, so this node might not join the backup's others. Copy both \
+                     files from any of them",
+                    id_file.display()
+                );
+                id
+            }
         };
         cartwheel_runtime::check_name("the new cluster's name", &name)
             .map_err(anyhow::Error::msg)?;

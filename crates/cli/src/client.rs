@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail};
 use cartwheel_admin::api::Overview;
 use cartwheel_admin_client::{Advice, Trust};
 pub use cartwheel_admin_client::{Client, JSON};
+use cartwheel_api::http::CLUSTER_HEADER;
 use cartwheel_runtime::files::text_of;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
@@ -62,7 +63,10 @@ impl Connection {
         let client = match (scheme, &self.tls_ca) {
             ("https", Some(path)) => Client::over_tls(host, &Trust::from_pem_file(path)?, TIMEOUT),
             ("https", None) => Client::over_tls(host, &Trust::system(), TIMEOUT),
-            ("http", _) => Client::new(host, TIMEOUT),
+            ("http", None) => Client::new(host, TIMEOUT),
+            ("http", Some(_)) => bail!(
+                "--addr begins with http://, but --tls-ca or CARTWHEEL_TLS_CA asks for TLS; write https://, or leave that out"
+            ),
             _ => bail!("--addr must be HOST:PORT, or begin with http:// or https://"),
         };
         Ok(client
@@ -86,6 +90,13 @@ impl Connection {
 /// Asks one node for the state of the whole cluster.
 pub fn fetch_overview(client: &Client) -> Result<Overview> {
     client.get("/v1/admin/overview")
+}
+
+/// The same, with a client that only nodes of that cluster obey. A member's address may pass to another cluster.
+pub fn keep_to_cluster(client: Client) -> Result<(Client, Overview)> {
+    let overview = fetch_overview(&client)?;
+    let client = client.with_header(CLUSTER_HEADER, overview.shape.which_cluster());
+    Ok((client, overview))
 }
 
 /// Makes any text one segment of a path, or one value of a query.

@@ -206,6 +206,7 @@ mod tests {
                 before: Some(Prepared {
                     holdings: QUIET,
                     founded: true,
+                    names_taken: Vec::new(),
                     votes_in: vec![name[1..].parse().unwrap()],
                     catching_up: 0,
                 }),
@@ -219,6 +220,7 @@ mod tests {
         });
         let shape = Shape {
             cluster: "shop".into(),
+            cluster_in_full: None,
             replicas: 3,
             r: 2,
             w: 2,

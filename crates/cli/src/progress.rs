@@ -6,7 +6,7 @@ use anyhow::Result;
 use cartwheel_admin::api::{Level, Overview, WorkKind};
 use indicatif::{ProgressBar, ProgressStyle};
 
-use crate::client::{Client, fetch_overview};
+use crate::client::{Client, fetch_overview, keep_to_cluster};
 use crate::text::{count, duration};
 
 const PAUSE: Duration = Duration::from_millis(700);
@@ -29,8 +29,8 @@ pub fn watch(
 ) -> Result<Overview> {
     let look = ProgressStyle::with_template("{bar:30.green/dim} {percent:>3}%  {wide_msg}")?;
     let bar = ProgressBar::new(1).with_style(look.progress_chars("━━─"));
-    let (mut client, mut most) = (client.clone(), 1);
-    let mut overview = fetch_overview(&client)?;
+    let (first, mut overview) = keep_to_cluster(client.clone())?;
+    let (mut client, mut most) = (first.clone(), 1);
     loop {
         let work = || {
             overview
@@ -64,7 +64,7 @@ pub fn watch(
             });
             let mut others = others
                 .take(FALLBACKS)
-                .map(|node| client.at(&node.http_addr));
+                .flat_map(|node| first.ways_to(&node.http_addr));
             let (other, fresh) = others
                 .find_map(|other| Some((other.clone(), fetch_overview(&other).ok()?)))
                 .ok_or(error)?;

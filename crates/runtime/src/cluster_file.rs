@@ -228,6 +228,15 @@ impl ClusterFile {
         )
     }
 
+    /// Unlike the id, it tells a restored cluster from its original.
+    pub fn full_name(&self) -> String {
+        format!(
+            "{}/{}",
+            self.id,
+            self.restored_as.as_deref().unwrap_or_default()
+        )
+    }
+
     /// What peers and data directories must match. The layout is part of it, because a node with an
     /// edited one would look for rows in the wrong places and find carts empty.
     pub fn identity(&self) -> String {

@@ -24,11 +24,20 @@ pub struct Status {
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Shape {
     pub cluster: String,
+    /// For the `Cartwheel-Cluster` header. It tells a restored cluster from its original.
+    pub cluster_in_full: Option<String>,
     /// N.
     pub replicas: usize,
     pub r: usize,
     pub w: usize,
     pub partitions: usize,
+}
+
+impl Shape {
+    /// As exactly as the node's release says it.
+    pub fn which_cluster(&self) -> &str {
+        self.cluster_in_full.as_ref().unwrap_or(&self.cluster)
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
@@ -72,6 +81,7 @@ pub struct Vitals {
     /// Partitions in which it cannot vote, because a saved write may be only in files that some node's salvage could not read.
     #[serde(default)]
     pub holed_partitions: u64,
+    /// False too while a sync hangs.
     pub disk_works: bool,
     /// It serves reads and hands rows over, and stores no more.
     #[serde(default)]
@@ -84,6 +94,8 @@ pub struct Vitals {
     /// Rows in owned partitions, deleted keys included.
     pub rows: u64,
     pub disk_bytes: u64,
+    /// As in its cluster file.
+    pub max_cart_bytes: Option<usize>,
     pub backlog: Backlog,
     pub done: Done,
     pub pacing: Pacing,

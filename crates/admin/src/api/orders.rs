@@ -129,6 +129,9 @@ pub struct Holdings {
 /// What a node answers for when a backup begins.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Prepared {
+    /// The backups of which it still has its copy.
+    #[serde(default)]
+    pub names_taken: Vec<String>,
     pub holdings: Holdings,
     /// Whether it knows that its member list is the real cluster's.
     pub founded: bool,

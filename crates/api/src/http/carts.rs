@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use bytes::Bytes;
-use cartwheel_causal::{Change, KeyType, Line, MEMBERS, Row, Timestamp, Value};
+use cartwheel_causal::{Change, KeyType, Line, MEMBERS, Plan, Row, Timestamp, Value};
 use cartwheel_commands::{Contents, Now, When, float, numbered_position, stored_score};
 use cartwheel_protocol::{Deadline, Edit, Found, Write};
 use cartwheel_ring::Key;
@@ -329,12 +329,8 @@ pub fn decode_write(
         ));
     }
     let mut checked = Vec::with_capacity(changes.len());
-    for mut fields in changes {
-        let details = fields.details.take();
-        let change = fields.check()?;
-        let details = details
-            .map(|details| assigning_details(&change, &details))
-            .transpose()?;
+    for fields in changes {
+        let (change, details) = fields.check_with_details()?;
         if let Change::Remove { field } = &change
             && let [MEMBERS, name @ ..] = &field[..]
         {
@@ -356,6 +352,15 @@ pub fn decode_write(
         write,
         expires_in.map(|seconds| When::In(i64::from(seconds) * 1000)),
     ))
+}
+
+/// Checks one change of a write as a node would. Gives what it adds to the size of a cart that lacks its line.
+pub fn room_for(change: &RawValue) -> Result<usize, Wrong> {
+    let fields: Fields =
+        serde_json::from_str(change.get()).map_err(|it| Wrong::Syntax(it.to_string()))?;
+    let (change, details) = fields.check_with_details()?;
+    let plan = Plan::of([change].into_iter().chain(details));
+    Ok(Row::default().growth_at_most(&Vec::from_iter(plan.needs())))
 }
 
 /// The change that stores the details which came with `change`. They are kept as the client wrote them.
@@ -406,6 +411,15 @@ struct Fields {
 }
 
 impl Fields {
+    fn check_with_details(mut self) -> Result<(Change, Option<Change>), Wrong> {
+        let details = self.details.take();
+        let change = self.check()?;
+        let details = details
+            .map(|details| assigning_details(&change, &details))
+            .transpose()?;
+        Ok((change, details))
+    }
+
     fn check(self) -> Result<Change, Wrong> {
         let whole = |number: Number| {
             number

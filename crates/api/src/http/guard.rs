@@ -17,6 +17,9 @@ use crate::limits::Rejection;
 use crate::listener::Shared;
 use crate::options::split;
 
+/// Names the cluster that a request is meant for. A node of any other refuses it.
+pub const CLUSTER_HEADER: &str = "cartwheel-cluster";
+
 /// The parts of a request that say who wants what.
 pub struct Caller<'a> {
     pub method: Method,
@@ -24,6 +27,7 @@ pub struct Caller<'a> {
     pub host: Option<&'a [u8]>,
     pub origin: Option<&'a [u8]>,
     pub authorization: Option<&'a [u8]>,
+    pub cluster: Option<&'a [u8]>,
 }
 
 impl<'a> Caller<'a> {
@@ -36,6 +40,7 @@ impl<'a> Caller<'a> {
             host,
             origin,
             authorization,
+            cluster: (request.headers().get(CLUSTER_HEADER)).map(HeaderValue::as_bytes),
         }
     }
 
@@ -52,6 +57,17 @@ impl<'a> Caller<'a> {
         };
         let reject =
             |rejection, status, detail: &str| Err((rejection, Problem::new(status, detail)));
+
+        let ours = shared.store.handle.cluster();
+        // Earlier releases report only the id.
+        if (self.cluster.map(text)).is_some_and(|it| it != ours.id && it != ours.full_name()) {
+            let detail = "this address now answers for another cluster";
+            return reject(
+                Rejection::Forbidden,
+                StatusCode::MISDIRECTED_REQUEST,
+                detail,
+            );
+        }
 
         let host = self.host.map(text);
         let is_foreign = |origin: &str| {

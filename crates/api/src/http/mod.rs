@@ -39,15 +39,16 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub(crate) use self::carts::decode_write;
-pub use self::carts::{Cart, items};
+pub use self::carts::{Cart, items, room_for};
 pub(crate) use self::connection::{serve_connection, too_many_connections_response};
 pub use self::extract::{CartKey, ObjectKey};
 pub(crate) use self::extract::{Query, key_in};
+pub use self::guard::CLUSTER_HEADER;
 pub use self::objects::{Version, versions};
 pub(crate) use self::plain::Plain;
 pub use self::problem::Problem;
 pub use self::reservation::Reservation;
-pub use crate::check::{decode_page, encode_page};
+pub use crate::check::{decode_page, encode_page, value as check_value};
 use crate::limits::Client;
 use crate::listener::Shared;
 use crate::store::Store;

@@ -9,7 +9,7 @@ use cartwheel_ring::Space;
 use httparse::Status;
 
 use super::extract::{IDEMPOTENCY_KEY, Query, key_in};
-use super::guard::Caller;
+use super::guard::{CLUSTER_HEADER, Caller};
 use super::{READY_PATH, carts, decode_write, modifiers};
 use crate::check::Checker;
 
@@ -59,13 +59,20 @@ impl<'a> Plain<'a> {
             .is_some_and(|key| !key.contains('/'));
         (is_cart || (head.method, target) == (Some("GET"), READY_PATH)).then_some(())?;
 
-        let [mut host, mut authorization, mut idempotency_key, mut length] = [None; 4];
+        let [
+            mut host,
+            mut authorization,
+            mut cluster,
+            mut idempotency_key,
+            mut length,
+        ] = [None; 5];
         for header in head.headers.iter() {
             let is = |name| header.name.eq_ignore_ascii_case(name);
             let slot = match () {
                 _ if is("host") => &mut host,
                 _ if is("content-length") => &mut length,
                 _ if is("authorization") => &mut authorization,
+                _ if is(CLUSTER_HEADER) => &mut cluster,
                 _ if is(IDEMPOTENCY_KEY) => &mut idempotency_key,
                 _ if is("connection") && header.value.eq_ignore_ascii_case(b"keep-alive") => {
                     continue;
@@ -99,6 +106,7 @@ impl<'a> Plain<'a> {
             host: Some(host?),
             origin: None,
             authorization,
+            cluster,
         };
         Some((
             Self {

@@ -1,22 +1,23 @@
 //! The cluster file, through the rotations of its secrets.
 
-use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use cartwheel_runtime::ClusterFile;
+
+use super::cluster_source::ClusterSource;
 
 /// The cluster file with the secrets that were read last. A process may run its node more than once, and each run must
 /// begin with these. Clones share it.
 #[derive(Clone)]
 pub struct LatestClusterFile {
-    path: PathBuf,
+    source: ClusterSource,
     file: Arc<Mutex<ClusterFile>>,
 }
 
 impl LatestClusterFile {
-    pub fn new(path: &Path, file: ClusterFile) -> Self {
+    pub fn new(source: ClusterSource, file: ClusterFile) -> Self {
         Self {
-            path: path.to_owned(),
+            source,
             file: Arc::new(Mutex::new(file)),
         }
     }
@@ -28,11 +29,7 @@ impl LatestClusterFile {
     /// Reads the file again, which blocks. If it cannot be used, the log says why, and nothing changes.
     pub fn reload(&self) -> Option<ClusterFile> {
         let known = self.get();
-        let as_restored = |file: ClusterFile| match &known.restored_as {
-            Some(name) => file.into_restored(name),
-            None => file,
-        };
-        match ClusterFile::load(&self.path).map(as_restored) {
+        match self.source.load() {
             Ok(file) if file.identity() == known.identity() => {
                 *self.file.lock().unwrap() = file.clone();
                 return Some(file);

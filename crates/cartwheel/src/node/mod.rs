@@ -1,6 +1,7 @@
 //! `cartwheel node`: puts a node's parts together, and runs it until it is told to stop or has left.
 
 mod args;
+mod cluster_source;
 mod credential;
 mod datacenter;
 mod latest_file;
@@ -21,14 +22,15 @@ use cartwheel_api::Listeners;
 use cartwheel_protocol::Settings;
 use cartwheel_ring::Member;
 use cartwheel_runtime::{
-    ClusterFile, Departure, Driver, FoundingNote, Handle, Parts, QuorumNote, Rhythm, Sockets,
+    Departure, Driver, FoundingNote, Handle, Parts, QuorumNote, Rhythm, Sockets,
 };
-use cartwheel_storage::{Identity, Storage, restored_as};
+use cartwheel_storage::{Identity, Storage};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 pub use self::args::Args;
+use self::cluster_source::ClusterSource;
 use self::latest_file::LatestClusterFile;
 use self::logging::Log;
 pub use self::no_member::NoMember;
@@ -44,7 +46,8 @@ const FOUNDING_REMINDER: Duration = Duration::from_secs(15);
 pub fn run(args: Args) -> Result<()> {
     let log = logging::start(&args);
     ensure_no_backup(&args.data_dir)?;
-    let cluster = load_cluster_file(&args)?;
+    let source = ClusterSource::of(&args);
+    let cluster = source.load()?;
     let (name, dc) = (&args.name, &args.dc);
     datacenter::check(&args, &cluster)?;
     // A node has a few connections for each peer, and one for each client.
@@ -89,7 +92,11 @@ pub fn run(args: Args) -> Result<()> {
     seeds.sort();
     seeds.dedup();
     let bound_addr = sockets.addr();
-    let latest = LatestClusterFile::new(&args.cluster, cluster.clone());
+    let latest = LatestClusterFile::new(source, cluster.clone());
+    if args.restored_as.is_some() {
+        // A new data directory can take its own file only now.
+        latest.reload();
+    }
     let authority = cluster.authority(&args.cluster)?;
     let parts = |sockets, me: &Member| Parts {
         cluster: latest.get(),
@@ -149,27 +156,6 @@ fn ensure_no_backup(data_dir: &Path) -> Result<()> {
         data_dir.display()
     );
     Ok(())
-}
-
-/// A restored data directory is a new cluster's, even if it is given the file of the cluster that it came from.
-fn load_cluster_file(args: &Args) -> Result<ClusterFile> {
-    let given = ClusterFile::load(&args.cluster)?;
-    let name = restored_as(&args.data_dir).or(args.restored_as.clone());
-    let Some(name) = name.filter(|name| given.restored_as.as_ref() != Some(name)) else {
-        return Ok(given);
-    };
-    cartwheel_runtime::check_name("--restored-as", &name).map_err(anyhow::Error::msg)?;
-    let restored = given.into_restored(&name);
-    if restored_as(&args.data_dir).is_none() {
-        return Ok(restored);
-    }
-    let path = args.data_dir.join("cluster.toml");
-    restored.replace(&path)?;
-    tracing::warn!(
-        file = %path.display(),
-        "this data directory was restored as a new cluster, which never talks to the old one; give its nodes this file"
-    );
-    Ok(restored)
 }
 
 /// How a node's loop ended.

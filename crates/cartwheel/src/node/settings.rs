@@ -7,7 +7,8 @@ use std::ffi::OsString;
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use cartwheel_runtime::files::text_of;
 use clap::parser::ValueSource;
 use clap::{ArgMatches, Command, FromArgMatches};
 use toml::{Table, Value};
@@ -40,7 +41,12 @@ pub fn from_file(node: &Command, args: &[OsString]) -> Result<Vec<OsString>> {
         return Ok(Vec::new());
     };
     let read = || -> Result<Vec<_>> {
-        let entries: Table = fs::read_to_string(path)?.parse()?;
+        let text = text_of(&fs::read(path)?);
+        ensure!(
+            !text.contains(char::REPLACEMENT_CHARACTER),
+            "some of it is not Unicode text; save it as UTF-8"
+        );
+        let entries: Table = text.parse()?;
         entries
             .iter()
             .map(|(key, value)| flags_for(node, &given, key, value))

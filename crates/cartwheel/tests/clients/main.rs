@@ -42,6 +42,7 @@ mod strings;
 mod tls_close;
 mod transactions;
 mod transfer;
+mod transfer_guards;
 mod types_versus_redis;
 mod versus_redis;
 mod wish_lists;

@@ -42,10 +42,10 @@ pub fn run(cluster: &Cluster, words: &[&str]) -> Result<Json> {
 }
 
 /// A command in the background, which is killed when dropped.
-struct Running(Child, BufReader<ChildStderr>);
+pub struct Running(Child, BufReader<ChildStderr>);
 
 impl Running {
-    fn start(cluster: &Cluster, words: &[&str]) -> Result<Self> {
+    pub fn start(cluster: &Cluster, words: &[&str]) -> Result<Self> {
         let mut child = cartwheel(cluster, words)
             .stdout(Stdio::null())
             .stderr(Stdio::piped())
@@ -54,7 +54,7 @@ impl Running {
         Ok(Self(child, messages))
     }
 
-    fn wait_until_it_says(&mut self, words: &str) -> Result<()> {
+    pub fn wait_until_it_says(&mut self, words: &str) -> Result<()> {
         let mut said = String::new();
         while !said.contains(words) {
             if self.1.read_line(&mut said)? == 0 {
@@ -64,7 +64,7 @@ impl Running {
         Ok(())
     }
 
-    fn interrupt(&mut self) -> Result<()> {
+    pub fn interrupt(&mut self) -> Result<()> {
         kill(Pid::from_raw(self.0.id() as i32), Signal::SIGINT)?;
         self.finish()
     }

@@ -11,10 +11,12 @@ mod export_from_disks;
 mod files;
 mod format;
 mod host_names;
+mod hung_disk;
 mod machine;
 mod metrics;
 mod release;
 mod restart;
+mod restore;
 mod routine;
 mod upgrade;
 

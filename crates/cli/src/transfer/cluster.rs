@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use cartwheel_admin_client::Refused;
+use cartwheel_api::http::check_value;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -19,18 +20,17 @@ use serde_json::value::RawValue;
 use super::answer::CartAnswer;
 use super::clock::Clock;
 use super::in_parallel;
-use super::record::{Blob, Contents, Name, Record, Score};
-use crate::client::{Client, Connection, JSON, fetch_overview};
+use super::record::{Blob, Contents, Name, Record};
+use super::replacement::{Quantities, Replacement, Unfit};
+use crate::client::{Client, Connection, JSON, fetch_overview, keep_to_cluster};
 use crate::settling;
 use crate::text::warn;
 
 /// For how long a request is repeated while the cluster cannot serve it.
 const PATIENCE: Duration = Duration::from_secs(120);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// The API's limits on one write, with room to spare.
-const CHANGES_IN_A_WRITE: usize = 1000;
-const BYTES_IN_A_WRITE: usize = 4 << 20;
-const UNITS_IN_AN_ADD: u32 = 1_000_000;
+/// The answer of a node of another cluster.
+const MISDIRECTED: u16 = 421;
 /// An import stops if it has more keys than this in doubt.
 const MAX_DOUBTFUL_KEYS: usize = 5_000_000;
 /// How many keys are listed, read or written in one batch.
@@ -56,6 +56,8 @@ pub struct ClusterOptions {
 /// A cluster, as a transfer uses it. Every read is strict, so that a stale copy never passes for the truth.
 pub struct Cluster {
     pub id: String,
+    /// The lowest that any member reports.
+    max_cart_bytes: Option<usize>,
     /// The node that was named, and then all the members.
     nodes: Vec<Client>,
     /// Requests go to this one of them, until it fails.
@@ -99,50 +101,16 @@ struct Found {
     contexts: Vec<String>,
 }
 
-/// A change in a cart write.
-#[derive(Default, Serialize)]
-struct Change<'a> {
-    op: &'static str,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    item: Option<&'a str>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    item_base64: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    score: Option<Score>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    position: Option<usize>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    quantity: Option<u32>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    value: Option<serde_json::Value>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    details: Option<&'a RawValue>,
-}
-
-/// How a cart's whole numbers are written.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Quantities {
-    /// As values, which no repeat can double.
-    Set,
-    /// As units, which take no room. A cart that adds have filled fits only so.
-    Added,
-}
-
-/// The quantity of the one add that would read back as this value.
-fn addable(value: &Blob) -> Option<u32> {
-    let text = str::from_utf8(&value.0).ok()?;
-    let quantity: u32 = text.parse().ok()?;
-    ((1..=UNITS_IN_AN_ADD).contains(&quantity) && quantity.to_string() == text).then_some(quantity)
-}
-
 impl ClusterOptions {
     pub fn open(&self) -> Result<Cluster> {
         let first = self
             .connection
             .open()?
             .keeping_connections(self.parallel.into());
-        let overview = fetch_overview(&first)?;
-        let members = overview.nodes().map(|node| first.at(&node.http_addr));
+        let (first, overview) = keep_to_cluster(first)?;
+        let members = overview
+            .nodes()
+            .flat_map(|node| first.ways_to(&node.http_addr));
         let nodes = [first.clone()].into_iter().chain(members).collect();
         if self.allow_unsettled {
             warn(
@@ -150,7 +118,10 @@ impl ClusterOptions {
             );
         }
         Ok(Cluster {
-            id: overview.shape.cluster,
+            id: overview.shape.which_cluster().into(),
+            max_cart_bytes: (overview.nodes())
+                .filter_map(|node| node.vitals.as_ref()?.max_cart_bytes)
+                .min(),
             nodes,
             current: 0.into(),
             parallel: self.parallel.into(),
@@ -237,7 +208,10 @@ impl Cluster {
         let clock = self.clock()?;
         in_parallel(self.parallel, records, |record| {
             match self.reconcile(record, &clock) {
-                Err(error) if matches!(status_of(&error), Some(400 | 413 | 414)) => {
+                Err(error)
+                    if error.is::<Unfit>()
+                        || matches!(status_of(&error), Some(400 | 413 | 414)) =>
+                {
                     Ok(Outcome::Rejected(error.to_string()))
                 }
                 outcome => outcome.with_context(|| format!("cannot import {}", record.name)),
@@ -260,10 +234,13 @@ impl Cluster {
         }
         match name {
             Name::Cart(_) => {
-                match self.replace_cart(name, found.contexts.concat(), wanted, Quantities::Set) {
-                    Err(error) if status_of(&error) == Some(413) => {
-                        let context = self.read(name)?.contexts.concat();
-                        self.replace_cart(name, context, wanted, Quantities::Added)?
+                let replace = |found: &Found, quantities| {
+                    let replacement = Replacement::new(wanted, quantities, self.max_cart_bytes)?;
+                    self.replace_cart(name, found.contexts.concat(), wanted, &replacement)
+                };
+                match replace(&found, Quantities::Set) {
+                    Err(error) if error.is::<Unfit>() || status_of(&error) == Some(413) => {
+                        replace(&self.read(name)?, Quantities::Added)?
                     }
                     outcome => outcome?,
                 }
@@ -329,82 +306,14 @@ impl Cluster {
         name: &Name,
         context: String,
         wanted: &Contents,
-        quantities: Quantities,
+        replacement: &Replacement,
     ) -> Result<()> {
         #[derive(Serialize)]
         struct Body<'a> {
             context: &'a str,
             changes: &'a [Box<RawValue>],
         }
-        let value = |blob: &Blob| Some(json!({"base64": BASE64.encode(&blob.0)}));
-        let fields = wanted.fields.iter().map(|(item, blob)| {
-            let Ok(item) = str::from_utf8(&item.0) else {
-                return Change {
-                    op: "set_binary_field",
-                    item_base64: Some(BASE64.encode(&item.0)),
-                    value: value(blob),
-                    ..Change::default()
-                };
-            };
-            let details = wanted.details.get(item).map(|details| &**details);
-            let quantity = addable(blob).filter(|_| quantities == Quantities::Added);
-            Change {
-                op: quantity.map_or("set_value", |_| "add"),
-                item: Some(item),
-                quantity,
-                value: value(blob).filter(|_| quantity.is_none()),
-                details,
-                ..Change::default()
-            }
-        });
-        let string = wanted.string.iter().map(|blob| Change {
-            op: "set_string",
-            value: value(blob),
-            ..Change::default()
-        });
-        let scored = wanted
-            .sorted_set
-            .iter()
-            .map(|(member, score)| (member, Some(*score)));
-        let members = wanted.set.iter().map(|member| (member, None)).chain(scored);
-        let members = members.map(|(member, score)| Change {
-            op: "add_member",
-            value: value(member),
-            score,
-            ..Change::default()
-        });
-        let elements = wanted
-            .list
-            .iter()
-            .enumerate()
-            .map(|(position, element)| Change {
-                op: "set_element",
-                position: Some(position),
-                value: value(element),
-                ..Change::default()
-            });
-        let changes = [Change {
-            op: "clear",
-            ..Change::default()
-        }]
-        .into_iter()
-        .chain(fields)
-        .chain(string)
-        .chain(members)
-        .chain(elements);
-        let changes = changes
-            .map(|change| serde_json::value::to_raw_value(&change))
-            .collect::<Result<Vec<_>, _>>()?;
-
-        let mut rest = &changes[..];
-        while !rest.is_empty() {
-            let mut bytes = 0;
-            let fits = rest.iter().take(CHANGES_IN_A_WRITE).take_while(|change| {
-                bytes += change.get().len();
-                bytes <= BYTES_IN_A_WRITE
-            });
-            let changes;
-            (changes, rest) = rest.split_at(fits.count().max(1));
+        for changes in replacement.writes() {
             self.write(
                 "POST",
                 name,
@@ -428,6 +337,9 @@ impl Cluster {
 
     /// The new versions come first, so that an import that is cut short leaves the object with too many and not none.
     fn replace_object(&self, name: &Name, contexts: &[String], wanted: &Contents) -> Result<()> {
+        for version in &wanted.versions {
+            check_value(&version.0).map_err(Unfit::because)?;
+        }
         wanted
             .versions
             .iter()
@@ -501,7 +413,7 @@ impl Cluster {
 }
 
 fn is_servers_fault(error: &anyhow::Error) -> bool {
-    status_of(error).is_none_or(|status| status >= 500)
+    status_of(error).is_none_or(|status| status >= 500 || status == MISDIRECTED)
 }
 
 fn status_of(error: &anyhow::Error) -> Option<u16> {

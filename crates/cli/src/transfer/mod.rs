@@ -15,6 +15,7 @@ mod record;
 mod record_file;
 mod redis_connection;
 mod redis_source;
+mod replacement;
 mod revision;
 
 use std::sync::Mutex;

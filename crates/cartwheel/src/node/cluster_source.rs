@@ -1,0 +1,69 @@
+//! Which cluster file a node goes by, at its start and on SIGHUP.
+//!
+//! A restored data directory is a new cluster's, even if `--cluster` is the file of the cluster that it came from. The node
+//! then derives the new cluster's file, and keeps it in the data directory. Once someone has changed that one, it counts.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use cartwheel_runtime::{ClusterFile, check_name};
+use cartwheel_storage::restored_as;
+
+use super::Args;
+
+const OWN_FILE: &str = "cluster.toml";
+/// What the node last wrote to its own file.
+const AS_WRITTEN_FILE: &str = "cluster.as-written";
+
+#[derive(Clone)]
+pub struct ClusterSource {
+    given: PathBuf,
+    data_dir: PathBuf,
+    restored_as: Option<String>,
+}
+
+impl ClusterSource {
+    pub fn of(args: &Args) -> Self {
+        Self {
+            given: args.cluster.clone(),
+            data_dir: args.data_dir.clone(),
+            restored_as: args.restored_as.clone(),
+        }
+    }
+
+    pub fn load(&self) -> Result<ClusterFile> {
+        let given = ClusterFile::load(&self.given)?;
+        let label = restored_as(&self.data_dir);
+        let name = label.as_ref().or(self.restored_as.as_ref());
+        let Some(name) = name.filter(|name| given.restored_as.as_ref() != Some(name)) else {
+            return Ok(given);
+        };
+        check_name("--restored-as", name).map_err(anyhow::Error::msg)?;
+        let derived = given.into_restored(name);
+        match label {
+            Some(_) => self.own_file(derived),
+            None => Ok(derived),
+        }
+    }
+
+    fn own_file(&self, derived: ClusterFile) -> Result<ClusterFile> {
+        let paths = [OWN_FILE, AS_WRITTEN_FILE].map(|name| self.data_dir.join(name));
+        let read = |path: &PathBuf| path.exists().then(|| ClusterFile::load(path)).transpose();
+        let file = paths[0].display();
+        if let (Some(own), Some(written)) = (read(&paths[0])?, read(&paths[1])?) {
+            if own == derived && written == derived {
+                return Ok(own);
+            }
+            if own != derived && own != written && own.identity() == derived.identity() {
+                tracing::warn!(%file, "this file has been changed, so it counts in place of --cluster");
+                return Ok(own);
+            }
+        }
+        paths.iter().try_for_each(|path| derived.replace(path))?;
+        tracing::warn!(
+            %file,
+            "this data directory was restored as a new cluster, which never talks to the old one; give its nodes this file"
+        );
+        Ok(derived)
+    }
+}

@@ -1,0 +1,163 @@
+//! What a transfer must leave alone, and how it reaches nodes over TLS.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use cartwheel_admin_client::{Client, Trust};
+use cartwheel_harness::{Cluster, Spec};
+use serde_json::json;
+
+use crate::resp::Redis;
+use crate::security::{Guarded, stdout, wait_until_it_answers};
+use crate::transfer::{Running, run, url_of};
+use crate::versus_redis::real_redis;
+use crate::{BINARY, NODE, assert_has, one_node, redis, three_nodes};
+
+#[test]
+fn an_import_passes_over_an_address_that_another_cluster_has_taken() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let (_server, mut real) = real_redis(&cluster)?;
+    let mut import = Running::start(&cluster, &["import", &url_of(&real)?, "--follow"])?;
+    import.wait_until_it_says("Ready to switch")?;
+    cluster.kill(NODE)?;
+    let address = format!("--http-addr={}", cluster.node(NODE).http_addr);
+    let other = Guarded::start(Guarded::plan()?, &[&address])?;
+    wait_until_it_answers(&other.cluster, "none")?;
+
+    real.call("HSET ada mug 1")?;
+    import.interrupt()?;
+    assert_eq!(redis(&other.cluster)?.say("HLEN ada")?, ":0");
+    let mut ours = Redis::connect(cluster.node("west-1").redis_addr)?;
+    assert_eq!(ours.say("HLEN ada")?, ":1");
+
+    // A restored cluster has its original's id.
+    let mut west = cluster.client("west-1");
+    let name = west.get("/v1/admin/status")?.json()?["cluster_in_full"].take();
+    let restored = format!("{}drill", name.as_str().unwrap());
+    let answer = west.send(
+        "GET",
+        "/v1/carts/ada",
+        &[("cartwheel-cluster", &restored)],
+        b"",
+    )?;
+    assert_eq!(answer.status, 421);
+    Ok(())
+}
+
+#[test]
+fn a_key_that_an_import_refuses_stays_as_it_was() -> Result<()> {
+    let cluster = Cluster::start(Spec {
+        datacenters: vec!["east".into()],
+        nodes_per_dc: 1,
+        ..Spec::new(BINARY)
+    })?;
+    let mut ours = redis(&cluster)?;
+    ours.pipeline(&[
+        "HSET ada mug 1",
+        "PEXPIREAT ada 4000000000000",
+        "OBJ.PUT photo a",
+    ])?;
+    // With the 24 bytes of each line, these fill a cart exactly.
+    let full =
+        serde_json::Map::from_iter((0..2048).map(|n| (format!("{n:04}"), json!("x".repeat(484)))));
+    let (mut over, mut long_name) = (full.clone(), full.clone());
+    over["2047"] = json!("x".repeat(485));
+    long_name.values_mut().for_each(|it| *it = json!("x"));
+    long_name.insert("z".repeat(1025), json!("x"));
+    let import = |record: serde_json::Value| {
+        fs::write(cluster.dir().join("in"), record.to_string() + "\n")?;
+        run(&cluster, &["import", "in"])
+    };
+    let export = |name: &str| {
+        run(&cluster, &["export", name])?;
+        anyhow::Ok(fs::read(cluster.dir().join(name))?)
+    };
+    let before = export("before")?;
+    for (case, record) in [
+        ("size", json!({"cart": "ada", "fields": over})),
+        ("name", json!({"cart": "ada", "fields": long_name})),
+        (
+            "deadline",
+            json!({"cart": "ada", "string": "x", "expires_at": u64::MAX}),
+        ),
+        (
+            "version",
+            json!({"object": "photo", "versions": ["b", "x".repeat((1 << 20) + 1)]}),
+        ),
+    ] {
+        assert_has(import(record).unwrap_err(), "cannot hold 1 of the keys");
+        ensure!(export(case)? == before, "a refused {case} changed the key");
+    }
+    import(json!({"cart": "ada", "fields": full}))?;
+    assert_eq!(ours.say("HLEN ada")?, ":2048");
+    Ok(())
+}
+
+/// Its certificate is for `carts.test` alone, and it reads files that have passed through `save`.
+fn node_with_tls(save: fn(&str) -> Vec<u8>) -> Result<(Guarded, Trust)> {
+    let cluster = Guarded::plan()?;
+    let request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=node -keyout key.pem -out cert.pem \
+                   -addext subjectAltName=DNS:carts.test -addext basicConstraints=CA:FALSE";
+    stdout(
+        Command::new("openssl")
+            .current_dir(cluster.dir())
+            .args(request.split(' '))
+            .output()?,
+    )?;
+    fs::write(
+        cluster.dir().join("node.toml"),
+        "tls-cert = 'cert.pem'\ntls-key = 'key.pem'\n",
+    )?;
+    for file in ["key.pem", "cert.pem", "node.toml"].map(|it| cluster.dir().join(it)) {
+        fs::write(&file, save(&fs::read_to_string(&file)?))?;
+    }
+    let node = Guarded::start(
+        cluster,
+        &[
+            "--config=node.toml",
+            "--allowed-host=carts.test",
+            "--allowed-host=other.test",
+        ],
+    )?;
+    let trust = Trust::from_pem_file(&node.cluster.dir().join("cert.pem"))?;
+    Ok((node, trust))
+}
+
+/// Whether a command that began at `name` can go on through the node. The name itself is never looked up.
+fn takes_over_from(name: &str, (node, trust): &(Guarded, Trust)) -> bool {
+    let first = Client::over_tls(name, trust, Duration::from_secs(30));
+    let mut ways = first.ways_to(&node.cluster.node(NODE).http_addr.to_string());
+    ways.any(|way| way.get_text("/v1/admin/status").is_ok())
+}
+
+#[test]
+fn another_member_may_show_a_certificate_for_the_name_that_was_given() -> Result<()> {
+    let node = node_with_tls(|text| text.into())?;
+    assert!(takes_over_from("carts.test:443", &node));
+    assert!(!takes_over_from("other.test:443", &node));
+    Ok(())
+}
+
+#[test]
+fn tls_and_config_files_are_read_as_editors_save_them() -> Result<()> {
+    let utf_16 = |text: &str| {
+        let text = format!("\u{feff}{}", text.replace('\n', "\r\n"));
+        text.encode_utf16().flat_map(u16::to_le_bytes).collect()
+    };
+    let marked = |text: &str| format!("\u{feff}{}", text.replace('\n', "\r")).into();
+    for save in [marked, utf_16] {
+        assert!(takes_over_from("carts.test:443", &node_with_tls(save)?));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_command_that_is_told_to_use_tls_never_speaks_plain_http() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let address = format!("--addr=http://{}", cluster.node(NODE).http_addr);
+    let outcome = run(&cluster, &["export", "out", &address, "--tls-ca=ca.pem"]);
+    assert_has(outcome.unwrap_err(), "write https://");
+    Ok(())
+}

@@ -1,0 +1,140 @@
+//! Where a copy can be restored, and which cluster and secrets its node then has.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::{Cluster, Spec};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde_json::json;
+
+use crate::{BINARY, Run, back_up_all_but, cartwheel, expect_in, spec};
+
+fn one_node_and_its_copy() -> Result<(Cluster, PathBuf)> {
+    let cluster = Cluster::start(Spec {
+        datacenters: vec!["east".into()],
+        ..spec(1)
+    })?;
+    cluster.client("east-1").add("ada", "mug", 1)?.json()?;
+    cartwheel(&cluster, "backup b").text()?;
+    let copy = cluster.dir().join("copy");
+    fs::rename(
+        cluster.node("east-1").data_dir.join("backups/b/east-1"),
+        &copy,
+    )?;
+    Ok((cluster, copy))
+}
+
+fn restore(copy: &Path, data_dir: &Path) -> Command {
+    let mut command = Command::new(BINARY);
+    command
+        .args(["restore", "--data-dir"])
+        .args([data_dir, copy]);
+    command
+}
+
+fn destroy(cluster: &mut Cluster) -> Result<PathBuf> {
+    cluster.kill("east-1")?;
+    let data_dir = cluster.node("east-1").data_dir.clone();
+    fs::remove_dir_all(&data_dir)?;
+    Ok(data_dir)
+}
+
+#[test]
+fn a_copy_whose_id_is_damaged_is_not_restored() -> Result<()> {
+    let (cluster, copy) = one_node_and_its_copy()?;
+    let id = fs::read_to_string(copy.join("backup-id"))?;
+    let mut restore = restore(&copy, &cluster.dir().join("restored"));
+    for damaged in [&id[..id.len() - 1], &format!("0{}", &id[1..])] {
+        fs::write(copy.join("backup-id"), damaged)?;
+        expect_in(&restore.complaint()?, "is damaged");
+    }
+    // As an earlier release would have left it.
+    fs::write(copy.join("backup-id"), &id)?;
+    fs::remove_file(copy.join("backup-id.check"))?;
+    expect_in(&restore.text()?, &id);
+    Ok(())
+}
+
+#[test]
+fn no_node_makes_a_copy_under_a_name_that_one_still_has() -> Result<()> {
+    let vault = tempfile::tempdir()?;
+    let node_args = vec![format!("--backup-dir={}", vault.path().display())];
+    let mut cluster = Cluster::start(Spec {
+        node_args,
+        ..spec(1)
+    })?;
+    let nightly = vault.path().join("nightly");
+    back_up_all_but(&cluster, &nightly, &[], None, || ())?;
+    let others = ["central-1", "west-1"].map(|name| nightly.join(name));
+    // A node that is too slow to be prepared says nothing of its copies.
+    let output = cluster.wait_for("a backup that east-1 hears of", |cluster| {
+        others.iter().for_each(|copy| _ = fs::remove_dir_all(copy));
+        let output = cartwheel(cluster, "backup nightly").output()?;
+        ensure!(!String::from_utf8_lossy(&output.stdout).contains("in time"));
+        Ok(output)
+    })?;
+    expect_in(
+        &String::from_utf8(output.stderr)?,
+        "already a backup called nightly on east-1",
+    );
+    assert!(!output.status.success() && !others.iter().any(|it| it.exists()));
+    Ok(())
+}
+
+#[test]
+fn a_copy_is_restored_into_a_new_volume_that_no_rename_can_replace() -> Result<()> {
+    let (mut cluster, copy) = one_node_and_its_copy()?;
+    let (data_dir, volume) = (destroy(&mut cluster)?, cluster.dir().join("volume"));
+    fs::create_dir_all(volume.join("lost+found"))?;
+    // As a restore that was killed would leave it.
+    fs::create_dir_all(volume.join("copy.partial/half"))?;
+    symlink(&volume, &data_dir)?;
+    restore(&copy, &data_dir).text()?;
+    assert!(volume.join("identity").exists() && !volume.join("copy.partial").exists());
+    cluster.restart("east-1")?;
+    cluster.settle()?;
+    let cart = cluster.client("east-1").cart("ada")?.json()?;
+    assert_eq!(cart["items"], json!({"mug": 1}));
+    Ok(())
+}
+
+#[test]
+fn a_restored_node_keeps_a_rotation_of_the_given_file_or_of_its_own() -> Result<()> {
+    let (mut cluster, copy) = one_node_and_its_copy()?;
+    let data_dir = destroy(&mut cluster)?;
+    restore(&copy, &data_dir).text()?;
+    cluster.restart("east-1")?;
+    for file in [cluster.cluster_file(), data_dir.join("cluster.toml")] {
+        cluster.settle()?;
+        let context = cluster.client("east-1").cart("ada")?.json()?["context"].take();
+        for step in ["secret add", "secret use", "secret retire"] {
+            cartwheel(&cluster, step).arg(&file).text()?;
+        }
+        let rotated = fs::read(&file)?;
+        let expect_refusal = |cluster: &mut Cluster| {
+            cluster.wait_for("the old context to be refused", |cluster| {
+                let change = json!({"op": "remove", "item": "pen"});
+                ensure!(
+                    cluster
+                        .client("east-1")
+                        .change("ada", &context, change)?
+                        .status
+                        == 400
+                );
+                Ok(())
+            })
+        };
+        let pid = Pid::from_raw(cluster.node("east-1").process()?.id() as i32);
+        kill(pid, Signal::SIGHUP)?;
+        expect_refusal(&mut cluster)?;
+        cluster.kill("east-1")?;
+        cluster.restart("east-1")?;
+        expect_refusal(&mut cluster)?;
+        assert!(fs::read(&file)? == rotated);
+    }
+    Ok(())
+}
