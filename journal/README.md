@@ -235,6 +235,9 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A closed client's `DEL` wiped a later add, behind a slow link](bug-close-behind-a-slow-backlog.md) (fixed, unless the backlog looks like a live client).
 - [`RENAME` and watched transactions raced with other commands](bug-commands-on-several-keys-race.md) (fixed while commands take turns).
 - [A transaction moved a line into a full key, and it was in neither](bug-move-into-a-full-key.md) (fixed).
+- [An import or export went on in another cluster](bug-transfer-strays-into-another-cluster.md) (fixed): each request now names its cluster.
+- [An import that was refused wrecked the live cart](bug-refused-import-wrecks-a-cart.md) (fixed): it cleared the cart before a later write was refused.
+- [A damaged backup id, or a reused name, restored a stray cluster](bug-restore-makes-a-stray-cluster.md) (fixed): both are now refused.
 
 ### Security
 
@@ -249,6 +252,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A salvage kept deleted objects for good](bug-values-without-rows.md) (fixed): values whose rows were lost are now deleted.
 - [Expired carts outstayed `--erase-within`](bug-sweep-outlasts-erasure.md) (fixed): a sweep that is late leaves its pace behind.
 - [A deleted cart can keep a hash of an item's name](bug-burial-outlasts-erasure.md) (open): a burial waits for dots that were lost. Keying the hash by the cart's name failed.
+- [A restored node undid a rotation of its secret](bug-restored-node-undoes-a-rotation.md) (fixed): its own cluster file now counts once it is changed.
+- [`--addr http://` with `--tls-ca` sent the token in the clear](bug-token-in-the-clear.md) (fixed): it is now an error.
 
 ### Wrong answers
 
@@ -329,6 +334,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A strict read missed a removal, when two tokens had been merged](bug-merged-tokens-lose-a-removal.md) (fixed): the merge dropped a burial, for want of the dot's field.
 - [Four wrong answers about odd names and very large numbers](bug-odd-names-and-largest-numbers.md) (fixed): in `cart get`, `HSCAN` and `EXPIRETIME`.
 - [A `DEL` of several keys said that it wrote nothing, and had removed some](bug-refused-del-removes-keys.md) (fixed).
+- [A hung disk passed for a healthy one](bug-hung-disk-passes-for-healthy.md) (fixed): `status` and `can-stop` now count it as failed.
 
 ### Hangs, crashes and refusals
 
@@ -385,6 +391,9 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Ctrl-C could fail an import that it was meant to finish](bug-ctrl-c-fails-an-import.md) (fixed): the signal interrupted a read from Redis.
 - [`cartwheel join` failed if its node started at the same moment](bug-join-fails-as-its-node-starts.md) (fixed): it now goes on to watch.
 - [A join or leave failed the writes of ioredis](bug-ioredis-drops-writes.md) (fixed, but for a pipeline that has run in part).
+- [With a certificate for a host name, no command outlived its node](bug-certificate-by-name-stops-failover.md) (fixed): another member may now show a certificate for that name.
+- [A restore failed on an empty volume](bug-restore-onto-a-volume.md) (fixed): it now fills a directory that exists from within.
+- [TLS and config files with a byte-order mark were refused](bug-tls-files-as-saved.md) (fixed): they are now decoded like the other files.
 
 ### Bounds
 
