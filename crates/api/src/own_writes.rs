@@ -22,7 +22,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use cartwheel_causal::{Change, Row};
-use cartwheel_protocol::{self as node, Evidence, Found, Read, Refusal, Reply, Saved};
+use cartwheel_protocol::{self as node, Edit, Evidence, Found, Read, Refusal, Reply, Saved, Write};
 use cartwheel_ring::{Key, Space};
 use cartwheel_runtime::{Stopped, clock};
 use foldhash::HashMap;
@@ -56,12 +56,14 @@ struct Memory {
     notes: Notes,
 }
 
-/// What a request makes of a read that may lack something.
-#[derive(Clone, Copy, Default)]
+/// What a request makes of an answer that may lack something.
+#[derive(Clone, Default)]
 pub struct Demands {
     is_strict: bool,
     /// It asks the cluster's R, and only to show what it finds. A read that a write is built on is compared with everything.
     trusts_a_quorum: bool,
+    /// For an add: how many of the connection's writes were saved as it began, and what they had of its fields.
+    earlier_writes: Option<Box<(u64, Row)>>,
 }
 
 impl Demands {
@@ -69,6 +71,7 @@ impl Demands {
         Self {
             is_strict: read.strict,
             trusts_a_quorum: read.r.is_none() && read.evidence == Evidence::None,
+            earlier_writes: None,
         }
     }
 }
@@ -149,9 +152,12 @@ impl<'a> OwnWrites<'a> {
     pub fn take_in(&self, key: &Key, demands: Demands, outcome: &mut Result<Reply, Stopped>) {
         match outcome {
             _ if key.space() != Space::Cart => {}
-            Ok(Reply::Saved(saved)) => self.remember(key, saved),
+            Ok(Reply::Saved(saved)) => {
+                self.complete_report(key, demands, saved);
+                self.remember(key, saved);
+            }
             Ok(Reply::Found(found)) => {
-                self.memory().complete(key, found, demands);
+                self.memory().complete(key, found, &demands);
                 if demands.is_strict && found.degraded {
                     *outcome = Ok(Reply::Refused(Refusal::OnlyDegraded));
                 }
@@ -160,18 +166,44 @@ impl<'a> OwnWrites<'a> {
         }
     }
 
-    /// The quantities that an add was told of get what they lack, too.
-    pub fn remember(&self, key: &Key, saved: &mut Saved) {
+    /// Call as a write begins.
+    pub fn demands_of(&self, write: &Write) -> Demands {
+        let (Edit::Cart(changes), true) = (&write.edit, write.report) else {
+            return Demands::default();
+        };
+        let fields = changes.iter().filter_map(|change| match change {
+            Change::Add { field, .. } => Some(&field[..]),
+            _ => None,
+        });
         let mut memory = self.memory();
+        let own = memory.keys.get_mut(&write.key).map(|it| it.beyond(true));
+        let own = own
+            .filter(|it| !it.is_only_dots)
+            .map(|it| it.row.only_fields(fields));
+        Demands {
+            earlier_writes: Some(Box::new((memory.writes, own.unwrap_or_default()))),
+            ..Demands::default()
+        }
+    }
+
+    /// The quantities that an add was told of get what they lack, too. A write that was saved meanwhile may have had a later turn.
+    fn complete_report(&self, key: &Key, demands: Demands, saved: &mut Saved) {
         if let Some(known) = &mut saved.known
-            && let Some(own) = memory.keys.get_mut(key)
+            && let Some(own) = self.memory().keys.get_mut(key)
             && !own.beyond(saved.is_on_quorum).is_only_dots
         {
-            let own = own.row.only_fields(saved.delta.lines().map(|it| it.field));
+            let own = match demands.earlier_writes.map(|it| *it) {
+                Some((count, earlier)) if own.latest > count => earlier,
+                _ => own.row.only_fields(saved.delta.lines().map(|it| it.field)),
+            };
             if !known.covers(&own) {
                 *known = Arc::new(known.merge(&own));
             }
         }
+    }
+
+    pub fn remember(&self, key: &Key, saved: &mut Saved) {
+        let mut memory = self.memory();
         let (before, all) = (memory.all_bytes(), &self.limits.own_write_bytes);
         memory.add(key, saved);
         memory.shrink_to(match all.load(Relaxed) < self.limits.own_write_budget {
@@ -285,7 +317,7 @@ impl Memory {
             && (self.notes.dots_of(key, Among::All)).all(|dots| read.covers(&dots))
     }
 
-    fn complete(&mut self, key: &Key, found: &mut Found, demands: Demands) {
+    fn complete(&mut self, key: &Key, found: &mut Found, demands: &Demands) {
         let is_enough = !found.degraded && demands.trusts_a_quorum;
         match self.keys.get_mut(key).map(|own| own.beyond(is_enough)) {
             Some(own) if found.decoded.covers(&own.row) => {}

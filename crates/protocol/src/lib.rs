@@ -60,6 +60,7 @@ mod settings;
 mod status;
 mod steps;
 mod store;
+mod tally;
 mod timing;
 mod unsynced;
 

@@ -140,8 +140,12 @@ impl Execution<'_> {
             ..
         } = self.environment;
         self.environment.prepare(&mut request);
+        let demands = match &request {
+            node::Request::Write(write) => own_writes.demands_of(write),
+            _ => Demands::default(),
+        };
         let mut outcome = client.call(&store.handle, request).await;
-        own_writes.take_in(key, Demands::default(), &mut outcome);
+        own_writes.take_in(key, demands, &mut outcome);
         outcome
     }
 }

@@ -88,9 +88,11 @@ pub fn cart_write(checker: &Checker, args: Args) -> Parsed {
         changes.push(change);
         args = rest;
     }
-    options
-        .write(checker, key, Edit::Cart(changes))
-        .map(with_receipt)
+    let only_adds = changes.iter().all(|it| matches!(it, Change::Add { .. }));
+    Ok(with_receipt(Write {
+        needs_numbers: only_adds,
+        ..options.write(checker, key, Edit::Cart(changes))?
+    }))
 }
 
 pub fn cart_add(checker: &Checker, args: Args) -> Parsed {
@@ -102,6 +104,7 @@ pub fn cart_add(checker: &Checker, args: Args) -> Parsed {
     let write = Write {
         report: true,
         takes_turn: true,
+        needs_numbers: true,
         ..options.write(checker, key, Edit::Cart(vec![change]))?
     };
     let shape = Shape::Quantity {

@@ -509,7 +509,7 @@ impl<'a> Pipeline<'a> {
                 ..
             } => {
                 let mut outcome = ready!(pending.poll_unpin(cx));
-                own_writes.take_in(key, *demands, &mut outcome);
+                own_writes.take_in(key, std::mem::take(demands), &mut outcome);
                 if matches!(outcome, Ok(node::Reply::TooLarge { .. })) {
                     self.take_outcome(0, outcome);
                     self.repeat_large_reads(cx);
@@ -604,7 +604,7 @@ impl<'a> Pipeline<'a> {
                 && let Poll::Ready(mut outcome) = pending.poll_unpin(cx)
             {
                 let own_writes = &self.environment.own_writes;
-                own_writes.take_in(key, *demands, &mut outcome);
+                own_writes.take_in(key, std::mem::take(demands), &mut outcome);
                 self.take_outcome(at, outcome);
             }
         }
@@ -671,6 +671,8 @@ impl<'a> Pipeline<'a> {
             demands = Demands::of(read);
             read.max_bytes = SMALL_ROW_BYTES;
             is_small = client.limits.size_hints.expects_small(&read.key);
+        } else if let Request::Write(write) = &request {
+            demands = self.environment.own_writes.demands_of(write);
         }
         if is_small
             && !client.presence.has_dropped_a_write()

@@ -73,3 +73,51 @@ fn an_add_that_is_kept_beside_text_is_answered_with_no_quantity() -> Result<()> 
     );
     Ok(())
 }
+
+#[test]
+fn no_add_or_merge_changes_the_type_of_a_key() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    redis.call("HSET guest mug 2")?;
+    for (key, first) in [
+        ("string", "SET string x"),
+        ("set", "SADD set x"),
+        ("zset", "ZADD zset 1 x"),
+        ("list", "RPUSH list x"),
+    ] {
+        redis.call(first)?;
+        for command in [
+            "HINCRBY _ mug 1",
+            "CART.ADD _ mug 1",
+            "CART.WRITE _ ADD mug 1",
+            "CART.MERGE _ guest",
+        ] {
+            let reply = redis.say(&command.replace('_', key))?;
+            assert!(reply.starts_with("-WRONGTYPE"), "{command}: {reply}");
+        }
+        assert_eq!(redis.say(&format!("TYPE {key}"))?, format!("+{key}"));
+    }
+    assert_eq!(redis.say("HGET guest mug")?, "2");
+    Ok(())
+}
+
+/// The `DEL` reads first, so the add often overtakes it. Its reply is still written first.
+#[test]
+fn an_add_is_not_told_what_its_connection_did_after_its_turn() -> Result<()> {
+    let cluster = three_nodes()?;
+    let mut redis = redis(&cluster)?;
+    for key in 0..200 {
+        let commands = [
+            format!("DEL {key}"),
+            format!("CART.ADD {key} mug 3 ID click"),
+        ];
+        assert_eq!(redis.pipeline(&commands)?[1].to_string(), ":3");
+
+        let commands = ["HLEN _", "HINCRBY _ mug 1", "CART.ADD _ mug 1"];
+        let replies = redis.pipeline(&commands.map(|it| it.replace('_', &format!("k{key}"))))?;
+        let mut sums = [1, 2].map(|at| replies[at].to_string());
+        sums.sort();
+        assert_eq!(sums, [":1", ":2"]);
+    }
+    Ok(())
+}

@@ -22,13 +22,13 @@ use crate::report::reported_part;
 use crate::serve::{Peers, Request, Standing, Tag};
 use crate::timing::serve::TURNS_PATIENCE;
 use crate::timing::write::{ANSWER_WITHIN, CLIENTS_PATIENCE, LATE_RECOUNT, RECOUNT_UNTIL_AGE};
-use crate::{Map, Read, Reply, Saved, Ticket, Time};
+use crate::{Map, Read, Reply, Saved, Ticket, Time, tally};
 
 /// The adds of one convoy.
 pub(super) struct Recount {
     pub key: Key,
     pub fields: SmallVec<[Field; 1]>,
-    /// Each with what the replicas knew at its turn.
+    /// Each with what the replicas knew at its turn. The last comes first.
     pub adds: Vec<(Ticket, Saved)>,
     /// What they added, and what replicas have reported.
     pub known: Arc<Row>,
@@ -149,14 +149,25 @@ impl Recounts {
 
     fn answer_unsifted(&mut self, local: &mut Local, recount: Recount, found: &Row) {
         local.counters.turns_lost += recount.in_turn;
-        self.answer(local, recount, Some(found));
+        // Whatever has removed an add came after it.
+        let is_removed = |(_, add): &(Ticket, Saved)| {
+            let units = tally::units(&add.delta, &recount.fields);
+            let earlier = add.known.as_ref().map(|it| it.ended()).unwrap_or_default();
+            let units = units.without(&earlier);
+            units.without(&found.ended()) != units
+        };
+        let is_too_new = recount.adds.iter().any(is_removed);
+        self.answer(local, recount, (!is_too_new).then_some(found));
     }
 
     /// With no `news`, the quantities are unknown.
     fn answer(&mut self, local: &mut Local, recount: Recount, news: Option<&Row>) {
         self.adds -= recount.adds.len();
-        for (ticket, add) in recount.adds {
-            let at_its_turn = add.known.as_deref().unwrap_or(&recount.known);
+        // With no report, the news has none of them once it is sifted.
+        let mut unreported = Row::default();
+        for (ticket, add) in recount.adds.into_iter().rev() {
+            unreported = tally::after(&unreported, &add.delta, &recount.fields);
+            let at_its_turn = add.known.as_deref().unwrap_or(&unreported);
             let known = news.map(|news| Arc::new(at_its_turn.merge(news)));
             local.reply(ticket, Reply::Saved(Saved { known, ..add }));
         }

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cartwheel_causal::{Field, Row};
 use cartwheel_ring::{Key, NodeId};
 use smallvec::SmallVec;
 
@@ -19,7 +20,7 @@ use crate::local::Local;
 use crate::message::Id;
 use crate::serve::{self, Done, Errand, Grant, Holder, Number, Offer, Outcome, Save, Tag, Voter};
 use crate::timing::write::REFUSE_AFTER;
-use crate::{InTurn, Laggards, Refusal, Reply, Saved, Ticket};
+use crate::{InTurn, Laggards, Refusal, Reply, Saved, Ticket, tally};
 
 pub(super) struct Writing {
     convoy: Convoy<Destination, Writer>,
@@ -82,7 +83,6 @@ impl Writing {
             serve::Reply::Done(done) if self.save.is_some() => {
                 (self.errand).end(&mut local.peers, Some((home, tag)), true);
                 desk.write_convoys.arrived(local.now, &self.convoy);
-                (self.convoy.riders.iter_mut()).for_each(|it| it.saved_by = Some(home));
                 self.decline_untaken(local, Outcome::SavedWithOtherDots);
                 self.answer(local, desk, home, *done);
                 return Progress::Done;
@@ -351,7 +351,11 @@ impl Writing {
         let may_miss_a_holder = findings.known.is_some()
             && (self.holders.as_ref())
                 .is_none_or(|first| !first.iter().chain(&holders).all(is_heard));
-        let known = findings.known.take().map(Arc::new);
+        let fields = (self.save.take()).map_or_else(SmallVec::new, |(it, _)| it.reported);
+        let mut reports = (findings.known.take()).map_or_else(SmallVec::new, |it| {
+            at_each_turn(it, &convoy.riders, &fields)
+        });
+        let known = reports.last().cloned();
         let may_lack_units = (has_usual_w && degraded) || known.is_none();
         let is_disputed = known
             .as_ref()
@@ -365,16 +369,13 @@ impl Writing {
             && self.errand.has_had_turn(&local.turn(), home);
         let now = writers::instant(local);
         let (mut again, mut adds, mut in_turn) = (SmallVec::new(), Vec::new(), 0);
-        // Each add is told the sum at its own turn.
-        let mut told = known.clone();
-        for (place, mut writer) in convoy.riders.drain(..).enumerate().rev() {
+        for mut writer in convoy.riders.drain(..).rev() {
+            let told = reports.pop();
+            writer.saved_by = Some(home);
             writer.doubt_dead(&findings.not_dead);
             if writer.amend(&findings, now, degraded) {
                 local.counters.writes_amended += 1;
                 writer.first_report = told.clone().filter(|_| !is_in_doubt);
-                if writer.report && writer.has_own_dots() {
-                    told = told.map(|it| it.before(&writer.delta).into());
-                }
                 again.push(writer);
                 continue;
             }
@@ -382,11 +383,7 @@ impl Writing {
             let has_kept_turn = has_had_turn && (turn.is_some() || !wants_report);
             local.counters.turns_lost += u64::from(writer.takes_turn && !has_kept_turn);
             in_turn += u64::from(writer.takes_turn && has_kept_turn);
-            let has_own_dots = writer.has_own_dots();
             let saved = writer.saved(told.as_ref(), degraded, has_usual_w, laggards.clone());
-            if wants_report && has_own_dots && place > 0 {
-                told = told.map(|it| it.before(&saved.delta).into());
-            }
             local.counters.writes += 1;
             local.counters.renewals_without_reads += u64::from(saved.renewed.is_some());
             local.counters.degraded_writes += u64::from(saved.degraded);
@@ -407,7 +404,7 @@ impl Writing {
                         known.merge(&add.delta).into()
                     }),
                 adds,
-                fields: (self.save.take()).map_or_else(SmallVec::new, |(it, _)| it.reported),
+                fields,
                 turn: turn.map(|add| (home, add)),
                 in_turn,
                 until: recount::deadline(convoy.since, local.now, round_trip),
@@ -415,6 +412,26 @@ impl Writing {
         }
         (desk.write_convoys).send_again(local.now, &convoy.route, convoy.since, again);
     }
+}
+
+/// The report for each writer of a convoy. Those that want none count as first.
+fn at_each_turn(mut report: Row, writers: &[Writer], fields: &[Field]) -> SmallVec<[Arc<Row>; 1]> {
+    for (place, writer) in writers.iter().enumerate() {
+        if !writer.report {
+            report = tally::after(&report, &writer.delta, fields);
+        } else if place > 0 && writer.has_own_dots() && writer.saved_by.is_none() {
+            // It is new, even if another home has sent it to this one, or this one takes nothing out.
+            report = tally::before(&report, &tally::units(&writer.delta, fields));
+        }
+    }
+    let mut report = Arc::new(report);
+    let next = |writer: &Writer| {
+        if writer.report {
+            report = tally::after(&report, &writer.delta, fields).into();
+        }
+        report.clone()
+    };
+    writers.iter().map(next).collect()
 }
 
 /// Lets go of the key that an edit holds, which has come to no change.

@@ -36,3 +36,30 @@ fn an_add_to_text_is_refused_although_the_other_owners_are_slow() {
         );
     }
 }
+
+#[test]
+fn an_add_to_a_string_is_refused_although_the_lines_of_an_expired_cart_are_still_stored() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    let write = |change| Write::of(key.clone(), Edit::Cart(vec![change]));
+    let (field, quantity) = (b"mug"[..].into(), 1);
+    let add = Write {
+        needs_numbers: true,
+        ..write(Change::Add { field, quantity })
+    };
+    let lifetime = Some(millis(300));
+    cluster.ask_unrecorded(
+        0,
+        Request::Write(Write {
+            lifetime,
+            ..add.clone()
+        }),
+    );
+    cluster.run_for(millis(500));
+    let (field, value) = (STRING_FIELD.into(), "blue".into());
+    cluster.ask_unrecorded(0, Request::Write(write(Change::Set { field, value })));
+    let reply = cluster.ask_unrecorded(0, Request::Write(add));
+    assert!(
+        matches!(reply, Some(Reply::Refused(Refusal::OnlyAString))),
+        "{reply:?}"
+    );
+}

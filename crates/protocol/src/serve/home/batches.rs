@@ -5,14 +5,15 @@
 //!
 //! To [`Saving`], a batch is a write whose entry is this node. Its replies are passed on to the true entries.
 
-use cartwheel_causal::Row;
+use cartwheel_causal::{Field, Row};
 use cartwheel_ring::{Key, Space};
+use smallvec::SmallVec;
 
 use super::Saving;
 use super::offers::Asker;
-use crate::Map;
 use crate::message::Id;
 use crate::serve::{Peers, Reply, Save, Tag, Turn};
+use crate::{Map, tally};
 
 /// With this many in batches, further writes are saved singly, and so within the bounds of [`Saving`].
 const MAX_BATCHED: usize = 1 << 16;
@@ -26,8 +27,14 @@ pub(in crate::serve) struct Batches {
     /// Those who wait for each batch.
     waiting: Map<Tag, Vec<Asker>>,
     batch_of: Map<Asker, Tag>,
-    /// The deltas of each batch that add to lines and are to be told the sums, in order.
-    adds: Map<Tag, Vec<(Asker, Row)>>,
+    /// For each batch that is to be told sums.
+    parts: Map<Tag, Parts>,
+}
+
+struct Parts {
+    reported: SmallVec<[Field; 1]>,
+    /// In the order of their turns.
+    deltas: Vec<(Asker, Row)>,
 }
 
 impl Batches {
@@ -56,15 +63,9 @@ impl Batches {
             );
             let first = (!others.is_empty()).then(|| row_of(&save)).flatten();
             let (mut rows, mut askers) = (Vec::from_iter(first), Vec::new());
-            let mut adds = Vec::from_iter(
-                rows.iter()
-                    .filter(|_| is_counted_add(&save))
-                    .map(|row| (asker, row.clone())),
-            );
             for (asker, other) in others {
                 match row_of(&other).filter(|_| !rows.is_empty()) {
                     Some(row) => {
-                        adds.extend(is_counted_add(&other).then(|| (asker, row.clone())));
                         rows.push(row);
                         askers.push(asker);
                         join(&mut save, *other);
@@ -78,7 +79,6 @@ impl Batches {
             }
             turn.counters.shared_writes += askers.len() as u64;
             askers.insert(0, asker);
-            save.delta.parcel.row = Row::merge_all(&mut rows).encode().into();
             save.reported.sort_unstable();
             save.reported.dedup();
             let tag = Tag {
@@ -86,9 +86,19 @@ impl Batches {
                 round: 0,
             };
             self.batch_of.extend(askers.iter().map(|it| (*it, tag)));
+            if !save.reported.is_empty() {
+                let mut deltas = Vec::from_iter(askers.iter().copied().zip(rows.clone()));
+                // A report cannot be told what it showed before a removal, so those come first.
+                deltas.sort_by_cached_key(|(_, row)| row.ended().is_empty());
+                let reported = save.reported.clone();
+                self.parts.insert(tag, Parts { reported, deltas });
+            }
+            save.delta.parcel.row = Row::merge_all(&mut rows).encode().into();
             self.waiting.insert(tag, askers);
-            self.adds.insert(tag, adds);
             saving.begin(turn, turn.me, tag, save);
+            if let Some(parts) = self.parts.get(&tag) {
+                saving.note_parts(turn, tag.id, &parts.deltas);
+            }
         }
     }
 
@@ -100,19 +110,22 @@ impl Batches {
         reply: &Reply,
     ) -> Option<Vec<Asker>> {
         let askers = self.waiting.get(&batch).filter(|_| from == turn.me)?;
-        // Each add is told the sum at its own turn.
-        let (mut told, mut adds) = (reply.clone(), self.adds[&batch].iter().rev().peekable());
         let mut replies = Map::default();
-        while let (Some((asker, row)), Reply::Done(done)) = (adds.next(), &mut told) {
-            replies.insert(*asker, Reply::Done(done.clone()));
-            let known = done
-                .findings
-                .known
-                .as_mut()
-                .filter(|_| adds.peek().is_some());
-            known
-                .into_iter()
-                .for_each(|known| *known = known.before(row));
+        if let (Reply::Done(done), Some(parts)) = (reply, self.parts.get(&batch)) {
+            let mut before = done.findings.known.clone();
+            for (asker @ (entry, tag), delta) in &parts.deltas {
+                let mut done = done.clone();
+                let after = (before.as_ref()).map(|it| tally::after(it, delta, &parts.reported));
+                if before.is_none() {
+                    done.turn = done.turn.and(Some(tag.id));
+                }
+                done.findings.known = match tally::is_kept_by(*entry, turn) {
+                    true => before,
+                    false => after.clone(),
+                };
+                replies.insert(*asker, Reply::Done(done));
+                before = after;
+            }
         }
         for asker @ &(entry, tag) in askers {
             turn.peers.reply(
@@ -124,7 +137,7 @@ impl Batches {
         if let Reply::Stranded { .. } = reply {
             return Some(Vec::new());
         }
-        self.adds.remove(&batch);
+        self.parts.remove(&batch);
         let mut askers = self.waiting.remove(&batch)?;
         askers.retain(|it| self.batch_of.remove(it).is_some() && matches!(reply, Reply::Done(_)));
         Some(askers)
@@ -139,7 +152,7 @@ impl Batches {
             askers.retain(|it| *it != asker);
             if askers.is_empty() {
                 self.waiting.remove(&batch);
-                self.adds.remove(&batch);
+                self.parts.remove(&batch);
                 saving.call_off(turn, turn.me, batch);
             }
         }
@@ -175,9 +188,4 @@ fn join(
     if !delta.issuers_dead.is_empty() {
         joint.issuers_dead = joint.issuers_dead.merge(&delta.issuers_dead);
     }
-}
-
-/// Whether it is to be told a sum, and shares its dots with no other attempt.
-fn is_counted_add(save: &Save) -> bool {
-    !save.reported.is_empty() && save.delta.parcel.receipts.is_empty()
 }

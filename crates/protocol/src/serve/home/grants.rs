@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 use std::sync::Arc;
 
-use cartwheel_causal::{Allocation, LINE_BYTES, Need, Row};
+use cartwheel_causal::{Allocation, KeyType, LINE_BYTES, Need, Row};
 use cartwheel_ring::{Key, Space};
 use smallvec::SmallVec;
 
@@ -247,6 +247,11 @@ fn stamps(stamper: &Stamper, writes: &[Wanted], sources: &mut [Source]) -> Vec<O
     writes.iter().zip(sources).map(stamp).collect()
 }
 
+/// Lines beside another type may have expired, which only a read can tell.
+fn may_be_no_hash(cart: &Row) -> bool {
+    (KeyType::ALL.into_iter()).any(|it| it != KeyType::Hash && cart.holds(it))
+}
+
 /// Withholds new dots from each unchecked write that needs numbers, and would find none in `cart`.
 fn hold_back_adds_to_text(cart: &Row, writes: &[Wanted], sources: &mut [Source]) {
     let stored = LazyCell::new(|| saturate(cart.cart_bytes()));
@@ -254,7 +259,8 @@ fn hold_back_adds_to_text(cart: &Row, writes: &[Wanted], sources: &mut [Source])
         if write.needs_numbers
             && write.checked_up_to.is_none()
             && matches!(source, Source::New)
-            && why_no_number(cart, write.needs.iter().map(|need| &need.field)).is_some()
+            && (may_be_no_hash(cart)
+                || why_no_number(cart, write.needs.iter().map(|need| &need.field)).is_some())
         {
             *source = Source::MayBeFull(Fullness {
                 stored: *stored,

@@ -19,7 +19,7 @@ use crate::serve::{
 };
 use crate::timing::serve::{PROBE_PAUSE, STAND_INS_PATIENCE};
 use crate::timing::write::MICROS_PER_BYTE;
-use crate::{Map, Reads, Time};
+use crate::{Map, Reads, Time, tally};
 
 /// Further entries are told to go elsewhere.
 const MAX_WRITES: usize = 1 << 17;
@@ -59,7 +59,9 @@ struct Write {
     stranded: Option<bool>,
     /// With what the home knew by itself, which a replica that has no more to report agrees with.
     report: Option<(ReportWanted, Row)>,
-    /// The replicas that have made one. A second, for a `Store` that was sent again, would have later writes.
+    /// The [units](tally::units) that the home lacked until it came.
+    new_units: Row,
+    /// The replicas that have made a report. A second, for a `Store` that was sent again, would have later writes.
     reporters: smallvec::SmallVec<[NodeId; 3]>,
     findings: Findings,
     is_doubted: bool,
@@ -102,9 +104,14 @@ impl Saving {
             };
             (wanted, known)
         });
-        (self.shared.sequels).note(turn, tag.id, key, &row, findings.known.is_some());
+        (self.shared.sequels).note(turn, tag.id, key, &row, report.is_some());
         // If its own copy cannot be read just now, the replicas' doubts will do.
         let copy = turn.store.row(key);
+        let mut new_units = Row::default();
+        if let Some((wanted, _)) = &report {
+            new_units = tally::units(&row, &wanted.fields);
+            copy.iter().for_each(|it| new_units = new_units.without(it));
+        }
         let belief = (copy.as_ref()).map_or(Belief::default(), |it| Belief::of(it, &row));
         if let Ok(copy) = copy
             && expiry::doubts(&copy, &row, belief.at_home(), || turn.time().time)
@@ -128,6 +135,7 @@ impl Saving {
             rounds: 0,
             stranded: None,
             report,
+            new_units,
             reporters: Default::default(),
             belief,
             is_doubted: findings.outlines.is_some(),
@@ -164,6 +172,19 @@ impl Saving {
             CopyNews::Unable => write.copies.unable(from, turn.now),
         }
         self.go_on(turn, tag.id);
+    }
+
+    /// Gives each write of a batch a turn of its own to sift from, if there may be no report to tally.
+    pub fn note_parts(&mut self, turn: &mut Turn, batch: Id, parts: &[((NodeId, Tag), Row)]) {
+        if let Some(write) = self
+            .writes
+            .get(&batch)
+            .filter(|it| it.findings.known.is_none())
+        {
+            for ((_, tag), row) in parts {
+                (self.shared.sequels).note(turn, tag.id, &write.delta.parcel.key, row, true);
+            }
+        }
     }
 
     /// `copy`, without the writes that have had their turns here from `add` on.
@@ -435,7 +456,7 @@ impl Write {
     /// likelier that a replica has been told of an earlier removal, so none is undone.
     fn sift_reports(&mut self, sequels: &Sequels) -> bool {
         let (Some((_, own)), Some(known)) = (&self.report, &mut self.findings.known) else {
-            return false;
+            return self.report.is_some();
         };
         if known != own {
             match sequels.sift(&self.delta.parcel.key, self.waiter.id, &known.beyond(own)) {
@@ -457,6 +478,10 @@ impl Write {
         let owners = &self.copies.targets[..self.copies.owners.len()];
         let voters = smallvec::SmallVec::<[_; 3]>::from_iter(self.copies.voters(turn.me));
         let has_reported = |node| voters.iter().any(|it| it.node == node);
+        let mut findings = self.findings.clone();
+        if tally::is_kept_by(entry, turn) {
+            findings.known = (findings.known).map(|it| tally::before(&it, &self.new_units));
+        }
         let done = Done {
             is_short: saved == Saved::Short,
             turn: is_of_its_turn.then_some(self.waiter.id),
@@ -465,7 +490,7 @@ impl Write {
                     && it.standing(turn.peers) != Standing::Silent
             }),
             voters,
-            findings: self.findings.clone(),
+            findings,
         };
         shared.finished.push((entry, tag, Outcome::SavedWithOffer));
         turn.counters.short_writes += u64::from(done.is_short);

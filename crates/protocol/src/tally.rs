@@ -1,0 +1,35 @@
+//! The quantity at each add's turn, for adds that are saved together.
+//!
+//! One report covers them all. Only their home knows which of their units are new: it has those of a retry already, and those of an add that
+//! goes round again. So it takes the new ones out of the report. They are then put back in order, for each write of a batch
+//! and each add of a convoy. Putting a unit back twice changes nothing.
+
+use cartwheel_causal::{Field, Row};
+use cartwheel_ring::NodeId;
+
+use crate::Level;
+use crate::serve::Turn;
+
+/// The dots of the units that `delta` adds to these fields.
+pub(crate) fn units(delta: &Row, fields: &[Field]) -> Row {
+    Row::killing(part(delta, fields).live_spans())
+}
+
+/// The report before the turn of these [`units`]. One that has been removed through another home stays so.
+pub(crate) fn before(report: &Row, units: &Row) -> Row {
+    report.before(&units.without(&report.ended()))
+}
+
+/// The report after one more turn.
+pub(crate) fn after(report: &Row, delta: &Row, fields: &[Field]) -> Row {
+    report.merge(&part(delta, fields))
+}
+
+/// Whether an entry puts its own units back.
+pub(crate) fn is_kept_by(entry: NodeId, turn: &Turn) -> bool {
+    entry == turn.me || turn.settings.level >= Level::V12
+}
+
+fn part(delta: &Row, fields: &[Field]) -> Row {
+    delta.only_fields(fields.iter().map(|it| &it[..]))
+}
