@@ -106,6 +106,13 @@ impl ApiTokens {
         }
     }
 
+    pub fn hung() -> Self {
+        Self {
+            fault: Some("cannot read the tokens file: its disk does not answer".into()),
+            ..Self::default()
+        }
+    }
+
     /// The tokens in force once this file has taken the place of `previous`. Others may have read or written
     /// an exposed file, so it can take tokens away but cannot add any.
     pub fn after(mut self, previous: &Self) -> Self {
@@ -127,7 +134,7 @@ impl ApiTokens {
             .map(|grant| grant.role)
     }
 
-    fn parse(text: &str) -> Self {
+    pub(super) fn parse(text: &str) -> Self {
         let mut tokens = Self::default();
         for (line, number) in text.lines().zip(1..) {
             match Grant::parse(line, number) {

@@ -6,9 +6,10 @@
 
 mod api_token;
 mod certificate;
+mod reader;
 mod secret_file;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::thread::{self, sleep};
 use std::time::Duration;
 
@@ -19,9 +20,12 @@ use tokio_rustls::TlsAcceptor;
 use self::api_token::ApiTokens;
 pub use self::api_token::{Proof, Role, add_token};
 use self::certificate::Certificate;
+use self::reader::Reader;
 use crate::Options;
 
 const RELOAD_INTERVAL: Duration = Duration::from_millis(500);
+/// A tokens file that takes longer to read counts as unreadable, since a token may have been deleted from it.
+const READ_PATIENCE: Duration = Duration::from_secs(30);
 /// A tokens file that has changed is read so many times more, so far apart, before it is believed.
 const SETTLING_READS: usize = 20;
 const SETTLING_INTERVAL: Duration = Duration::from_millis(25);
@@ -35,7 +39,8 @@ pub struct Credentials {
 
 impl Credentials {
     pub fn load(options: &Options) -> anyhow::Result<Self> {
-        let tokens = options.tokens_file.clone().map(follow_tokens);
+        let tokens = (options.tokens_file.clone())
+            .map(|path| follow_tokens(READ_PATIENCE, move || ApiTokens::read(&path)));
         let paths = options.tls_cert.clone().zip(options.tls_key.clone());
         let certificate = paths.map(|(chain, key)| follow_certificate(chain, key));
         Ok(Self {
@@ -69,16 +74,21 @@ impl Credentials {
     }
 }
 
-fn follow_tokens(path: PathBuf) -> anyhow::Result<watch::Receiver<ApiTokens>> {
-    let mut file = ApiTokens::read(&path);
+fn follow_tokens(
+    patience: Duration,
+    mut read: impl FnMut() -> ApiTokens + Send + 'static,
+) -> anyhow::Result<watch::Receiver<ApiTokens>> {
+    let mut file = read();
     if let Some(fault) = file.fault {
         bail!(fault);
     }
+    let mut reader = Reader::start(patience, read)?;
+    let mut read = move || reader.read().unwrap_or_else(ApiTokens::hung);
     follow("tokens", file.clone(), move |in_force| {
-        if ApiTokens::read(&path) == file {
+        if read() == file {
             return None;
         }
-        file = read_settled(&path);
+        file = read_settled(&mut read);
         let next = Some(file.clone().after(in_force)).filter(|next| next != in_force)?;
         match &next.fault {
             Some(fault) => tracing::error!(tokens_that_still_work = next.count(), "{fault}"),
@@ -90,10 +100,10 @@ fn follow_tokens(path: PathBuf) -> anyhow::Result<watch::Receiver<ApiTokens>> {
 
 /// Many editors empty or remove a file before they write it. A reading that catches one at it has fewer tokens
 /// than a reading of the whole file, so the fullest of several counts, and the latest of those.
-fn read_settled(path: &Path) -> ApiTokens {
+fn read_settled(mut read: impl FnMut() -> ApiTokens) -> ApiTokens {
     let read = |_| {
         sleep(SETTLING_INTERVAL);
-        ApiTokens::read(path)
+        read()
     };
     (0..SETTLING_READS)
         .map(read)
@@ -142,4 +152,29 @@ fn follow<T: Send + Sync + 'static>(
         }
     })?;
     Ok(receiver)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, Mutex};
+
+    use super::*;
+
+    #[test]
+    fn no_token_works_while_their_file_hangs() {
+        let disk = Arc::new(Mutex::new(format!("read {}", "s".repeat(40))));
+        let file = disk.clone();
+        let read = move || ApiTokens::parse(&file.lock().unwrap());
+        let tokens = follow_tokens(Duration::from_millis(300), read).unwrap();
+        let comes_to = |count| {
+            (0..600).any(|_| {
+                sleep(Duration::from_millis(50));
+                tokens.borrow().count() == count
+            })
+        };
+        let hang = disk.lock().unwrap();
+        assert!(comes_to(0) && tokens.borrow().fault.is_some());
+        drop(hang);
+        assert!(comes_to(1));
+    }
 }
