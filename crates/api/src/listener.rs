@@ -302,7 +302,7 @@ impl Listener {
                 () = backlog.follow_pause() => continue,
                 accepted = listener.accept() => accepted,
             };
-            let (socket, _) = match accepted {
+            let (socket, source) = match accepted {
                 Ok(accepted) => accepted,
                 Err(error) => {
                     tracing::warn!("cannot accept a client on {}: {error}", self.address);
@@ -311,7 +311,10 @@ impl Listener {
                 }
             };
             let arrived = backlog.take_one();
-            let Ok(slot) = shared.limits.accept(protocol, shared.newcomers()) else {
+            let Ok(slot) = shared
+                .limits
+                .accept(protocol, source.ip(), shared.newcomers())
+            else {
                 if shared.credentials.tls().is_none() {
                     let _ = SockRef::from(&socket).send(full.as_bytes());
                 }

@@ -4,10 +4,12 @@
 //! is the newcomer's own credential, the newcomer is refused.
 //!
 //! A connection is a *stranger* until it shows a token. Every client starts as one, so strangers cannot be refused:
-//! attackers would then keep everyone out. They have places of their own, and lose their oldest connection instead.
+//! attackers would then keep everyone out. They have places of their own, and the address with the most of those loses its oldest instead.
 //! That is seldom a client, since a client shows its token at once.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -95,15 +97,24 @@ struct Table {
     entries: BTreeMap<u64, Entry>,
     /// Ids rise, so the first of a set is the oldest. No set is empty.
     groups: BTreeMap<Group, BTreeMap<Credential, BTreeSet<u64>>>,
+    /// The strangers again, by where they come from.
+    strangers: BTreeMap<IpAddr, BTreeSet<u64>>,
     ids_issued: u64,
 }
 
 struct Entry {
     client: Arc<Client>,
     protocol: Protocol,
+    source: IpAddr,
     proof: Option<Proof>,
     /// Dropping it closes the connection, as soon as the scheduler gets to it.
     task: Option<Task<()>>,
+}
+
+fn take_out<K: Ord>(sets: &mut BTreeMap<K, BTreeSet<u64>>, key: &K, id: u64) {
+    if (sets.get_mut(key)).is_some_and(|ids| ids.remove(&id) && ids.is_empty()) {
+        sets.remove(key);
+    }
 }
 
 impl Table {
@@ -127,6 +138,7 @@ impl Table {
         entry.client.set_credential(credential);
         if credential == Credential::STRANGERS {
             self.join(Group::Strangers, credential, id);
+            self.strangers.entry(entry.source).or_default().insert(id);
         } else {
             self.join(Group::Authenticated, credential, id);
             self.join(Group::Listener(entry.protocol), credential, id);
@@ -138,13 +150,9 @@ impl Table {
         let entry = self.entries.remove(&id)?;
         let credential = entry.client.credential();
         for members in self.groups.values_mut() {
-            if members
-                .get_mut(&credential)
-                .is_some_and(|ids| ids.remove(&id) && ids.is_empty())
-            {
-                members.remove(&credential);
-            }
+            take_out(members, &credential, id);
         }
+        take_out(&mut self.strangers, &entry.source, id);
         Some(entry)
     }
 
@@ -169,8 +177,14 @@ impl Table {
             return None;
         }
         let is_idle = |id: &&u64| self.entries[id].client.timer.is(WaitingOn::Nobody);
-        let idle = members[most].iter().take(CANDIDATES).find(is_idle);
-        idle.or(members[most].first()).copied()
+        let ids = match group {
+            Group::Strangers => {
+                (self.strangers.values()).max_by_key(|it| (it.len(), Reverse(it.first())))?
+            }
+            _ => &members[most],
+        };
+        let idle = ids.iter().take(CANDIDATES).find(is_idle);
+        idle.or(ids.first()).copied()
     }
 }
 
@@ -179,6 +193,7 @@ impl Limits {
     pub fn accept(
         self: &Arc<Self>,
         protocol: Protocol,
+        source: IpAddr,
         credential: Credential,
     ) -> Result<Slot, TooManyConnections> {
         let mut table = self.table();
@@ -189,6 +204,7 @@ impl Limits {
             Entry {
                 client: client.clone(),
                 protocol,
+                source,
                 proof: None,
                 task: None,
             },
@@ -413,6 +429,7 @@ pub(super) mod tests {
         limits
             .accept(
                 Protocol::Http,
+                [127, 0, 0, 1].into(),
                 if is_stranger {
                     Credential::STRANGERS
                 } else {
@@ -451,6 +468,14 @@ pub(super) mod tests {
         let flood: Vec<_> = (0..MAX_STRANGERS).map(|_| accept(&limits, true)).collect();
         assert!(is_open(&client) && !is_open(&light) && flood.iter().all(is_open));
         assert_eq!(limits.connections_in(Group::HeavyStrangers), 0);
+    }
+
+    #[test]
+    fn a_flood_pushes_out_no_stranger_from_another_address() {
+        let (limits, elsewhere) = (limits(), [127, 0, 0, 2].into());
+        let distant = limits.accept(Protocol::Http, elsewhere, Credential::STRANGERS);
+        let _flood = Vec::from_iter((0..2 * MAX_STRANGERS).map(|_| accept(&limits, true)));
+        assert!(is_open(&distant.unwrap()));
     }
 
     #[test]
