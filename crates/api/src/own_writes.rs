@@ -436,7 +436,7 @@ mod tests {
                 decoded: row.into(),
                 ..degraded_read()
             };
-            memory.complete(&key(0), &mut found, Demands::of(&Read::of(key(0))));
+            memory.complete(&key(0), &mut found, &Demands::of(&Read::of(key(0))));
             assert_eq!(found.degraded, lacks_it);
         }
     }
@@ -470,7 +470,7 @@ mod tests {
         }
         assert!(memory.bytes >= 5000 * RUN_BYTES);
         let mut found = degraded_read();
-        memory.complete(&key(0), &mut found, Demands::of(&Read::of(key(0))));
+        memory.complete(&key(0), &mut found, &Demands::of(&Read::of(key(0))));
         assert_eq!(
             found.decoded.line(b"mug").map(|line| line.value()),
             Some(Value::Number(5000))

@@ -58,7 +58,11 @@ pub enum Shape {
     /// A write's token and updated context.
     Receipt(Key),
     /// A line's quantity, as those who confirmed a write know it.
-    Quantity { key: Key, field: Field },
+    Quantity {
+        key: Key,
+        field: Field,
+        may_be_a_retry: bool,
+    },
     /// The same for `HINCRBY`, which takes its add back if the sum turns out not to fit in 64 bits.
     Increment { key: Key, field: Field },
 }
@@ -116,7 +120,18 @@ impl Shape {
                     .bulk(token)
                     .optional(context);
             }
-            Self::Quantity { field, .. } | Self::Increment { field, .. } => {
+            Self::Quantity {
+                field,
+                may_be_a_retry,
+                ..
+            } => match store::saved(outcome)? {
+                // Its line has been removed since the first attempt.
+                Saved {
+                    known: Some(known), ..
+                } if *may_be_a_retry && known.line(field).is_none() => _ = reply.integer(0),
+                saved => quantity_after_add(&saved, field, 0, reply),
+            },
+            Self::Increment { field, .. } => {
                 quantity_after_add(&store::saved(outcome)?, field, 0, reply)
             }
         }
@@ -127,7 +142,7 @@ impl Shape {
 /// Writes what `HINCRBY` answers with, leaving out so many `later` units.
 ///
 /// If the quantity is not known, or the add was kept beside a value that is no number, the answer is nil. After an
-/// error, the client would send the add again.
+/// error, the client would send the add again. A report with no line is from after the add's turn, and so tells nothing.
 pub fn quantity_after_add(saved: &Saved, field: &[u8], later: u64, reply: &mut Reply) {
     let value = |line: Line<'_>| {
         let line = line.before_adding(later);
@@ -137,7 +152,7 @@ pub fn quantity_after_add(saved: &Saved, field: &[u8], later: u64, reply: &mut R
         }
     };
     let known = saved.known.as_ref();
-    match known.and_then(|known| known.line(field).map_or(Some(0), value)) {
+    match known.and_then(|known| value(known.line(field)?)) {
         Some(number) => reply.integer(number),
         None => reply.value(None),
     };
@@ -187,5 +202,21 @@ fn contents(key: &Key, found: &Found, store: &Store, reply: &mut Reply) {
             reply.array(found.values.len());
             found.values.iter().for_each(|value| _ = reply.bulk(value));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_add_that_was_removed_before_it_was_reported_is_not_told_zero() {
+        let saved = Saved {
+            known: Some(Default::default()),
+            ..Saved::default()
+        };
+        let mut reply = Reply::new(cartwheel_commands::Protocol::Resp2);
+        quantity_after_add(&saved, b"mug", 0, &mut reply);
+        assert_eq!(reply.bytes, b"$-1\r\n");
     }
 }
