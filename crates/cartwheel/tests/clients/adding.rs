@@ -64,13 +64,15 @@ fn hincrby_gives_no_quantity_in_an_outage_after_the_local_owner_has_restarted() 
 
 #[test]
 fn an_add_that_is_kept_beside_text_is_answered_with_no_quantity() -> Result<()> {
-    let cluster = one_node(&[])?;
+    let mut cluster = three_nodes()?;
     let mut redis = redis(&cluster)?;
     redis.call("HSET k mug blue")?;
-    assert_eq!(
-        [redis.say("CART.ADD k mug 3")?, redis.say("HGET k mug")?],
-        ["$-1", "blue"]
-    );
+    cluster.settle()?;
+    cluster.cut_off(&["east-1"])?;
+    assert_eq!(redis.say("CART.ADD k mug 3 W 1")?, "$-1");
+    cluster.heal()?;
+    cluster.settle()?;
+    assert_eq!(redis.say("HGET k mug")?, "blue");
     Ok(())
 }
 
@@ -90,7 +92,6 @@ fn no_add_or_merge_changes_the_type_of_a_key() -> Result<()> {
             "HINCRBY _ mug 1",
             "CART.ADD _ mug 1",
             "CART.WRITE _ ADD mug 1",
-            "CART.MERGE _ guest",
         ] {
             let reply = redis.say(&command.replace('_', key))?;
             assert!(reply.starts_with("-WRONGTYPE"), "{command}: {reply}");

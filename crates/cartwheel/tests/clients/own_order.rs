@@ -263,7 +263,12 @@ fn an_add_to_a_number_that_hides_text_is_not_answered_as_if_it_counted() -> Resu
     stage.cluster.heal()?;
     stage.cluster.settle()?;
     assert_eq!(other.say("HGET 0 tv")?, "5");
-    assert_eq!(other.say("CART.ADD 0 tv 1")?, "$-1");
+    // An owner that is alone cannot confirm the text, so it saves the add.
+    let mut alone = Redis::connect(stage.cluster.node(&stage.owners[0]).redis_addr)?;
+    stage.cluster.cut_off(&stage.owners[..1])?;
+    assert_eq!(alone.say("CART.ADD 0 tv 1 W 1")?, "$-1");
+    stage.cluster.heal()?;
+    stage.cluster.settle()?;
     // On a busy machine, a check may run out of time.
     let reply = stage.cluster.wait_for("an add to be refused", |_| {
         let reply = other.say("HINCRBY 0 tv 1")?;

@@ -66,7 +66,12 @@ fn a_string_is_no_line_and_no_client_can_name_its_field() -> Result<()> {
     let cluster = one_node(&[])?;
     let (mut redis, mut http) = (redis(&cluster)?, cluster.client(NODE));
     redis.call("SET k 7")?;
-    redis.call("CART.ADD k mug 1")?;
+    http.change(
+        "k",
+        &json!(null),
+        json!({"op": "add", "item": "mug", "quantity": 1}),
+    )?
+    .json()?;
     for (command, nothing) in [(&b"HGET"[..], "$-1"), (b"HDEL", ":0")] {
         redis.send(&frame([command, b"k", b"\xff"]))?;
         assert_eq!(redis.receive()?.to_string(), nothing);
