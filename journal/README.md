@@ -241,6 +241,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Security
 
+- [A flood pushed out a client in its handshake](bug-flood-pushes-out-a-client.md) (fixed): the address with the most strangers now loses one.
+- [A deleted token went on working while its file's disk hung](bug-tokens-file-hangs.md) (fixed): the file now counts as unreadable after 30 s.
 - [A salvage took a client's value for rows](bug-salvage-believes-a-value.md) (fixed): a block is now believed only for its place in the table.
 - [One token's scripts kept all others waiting](bug-scripts-hold-every-slot.md) (fixed): no token gets every slot, and time is checked between instructions.
 - [A revoked machine stopped the cluster through a joiner](bug-revoked-machine-through-a-joiner.md) (fixed in part): a node asks what is revoked before it believes callers, and before it takes one peer's word for a removal.
@@ -257,6 +259,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Wrong answers
 
+- [An add turned another type into a hash](bug-adds-change-a-keys-type.md) (fixed): a read now decides whenever the home has another type.
+- [Adds were told the sums of other turns](bug-adds-are-told-other-sums.md) (fixed): the home takes out the new units, and one tally puts them back.
 - [Two shortcuts let a read pass over a holder](bug-reads-pass-over-a-holder.md) (fixed): both are deleted.
 - [A gap in the change log let an old disk vote](bug-gap-in-the-change-log.md) (fixed): a dropped range now takes the batch's own entries.
 - [An owner showed both attempts after fetching from a stand-in](bug-backfill-without-receipts.md) (fixed): no row travels without its receipts.

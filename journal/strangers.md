@@ -45,5 +45,5 @@ Two processes flooded both ports with silent connections, long headers and half-
 
 ## What was left
 
-A flood that opens 2,048 connections during a distant client's handshake still pushes that client out, though clients
+A flood [from the client's own address](bug-flood-pushes-out-a-client.md) that opens 2,048 connections during a distant client's handshake still pushes that client out, though clients
 that are already connected are not affected. A node that has no tokens configured treats nobody as a stranger.

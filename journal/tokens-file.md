@@ -39,7 +39,4 @@ node, and `CartwheelNodeDown` fires instead. `/health/ready` needs no token and 
 `cartwheel status` through any other node names the affected one. The health check still returns 200, because the node
 still serves its peers, and the same file is usually on every node.
 
-## What is left
-
-If the disk that holds the file hangs, only the thread that reads the file blocks. The tokens then stay as they were,
-and nothing reports it.
+A file whose disk hangs [counts as unreadable](bug-tokens-file-hangs.md).
