@@ -22,3 +22,14 @@ and with its own time. So it replaced the given 5 by a kept 5, and the other sid
 ## Cost
 
 A time that is over a minute ahead is not passed on, since one wrong clock would then rank the member's scores for good. Such a score is kept as before.
+
+## A score of 0
+
+Independent testing by a model, of the clients, found a second case. `ZINCRBY` gave a member 7. In a split, one side sent `ZREM` and the other `ZADD NX`, and the member stayed with a score of 0.
+`keep` wrote only the assigned part of the score again, and the removal took the increments.
+
+To write the sum would count the increments twice where nobody removes them. So `keep` stores the sum behind the assigned part, and it counts only while the member has no increment.
+The next `ZINCRBY` makes it the assigned part. That costs 8 bytes, and begins once the upgrade from 0.2.0 is finished, since that release would read such a score as 0.
+If a third write adds to the score at the same time, the removed increments stay removed.
+
+The test is `a_member_that_an_add_with_nx_saves_from_a_removal_keeps_what_was_added_to_its_score`.

@@ -111,18 +111,23 @@ pub(crate) fn given_score<'a>(line: &Line<'a>) -> Option<Value<'a>> {
         .map(Value::Bytes)
 }
 
-fn assigned_in(value: Value) -> f64 {
-    match value {
-        Value::Bytes([GIVEN | KEPT, score @ ..]) => {
-            score.try_into().map_or(0.0, f64::from_be_bytes)
+/// What was assigned to a member, and its score while it has no increments. Those differ if a `ZADD NX` has stored the **total** that it
+/// found behind the first, in case a concurrent removal takes the increments.
+fn assigned_in(value: Value) -> (f64, f64) {
+    let Value::Bytes([GIVEN | KEPT, scores @ ..]) = value else {
+        return (0.0, 0.0);
+    };
+    match scores.as_chunks() {
+        (&[assigned @ total] | &[assigned, total], []) => {
+            (f64::from_be_bytes(assigned), f64::from_be_bytes(total))
         }
-        _ => 0.0,
+        _ => (0.0, 0.0),
     }
 }
 
-fn sum(assigned: f64, added: Option<&BigDecimal>) -> f64 {
-    let exact = added.and_then(|added| Some(decimal_of(assigned)? + added));
-    exact.as_ref().map_or(assigned, nearest_float) + 0.0
+fn sum((assigned, total): (f64, f64), added: Option<&BigDecimal>) -> f64 {
+    let with = |added| decimal_of(assigned).map_or(assigned, |it| nearest_float(&(it + added)));
+    added.map_or(total, with) + 0.0
 }
 
 fn score(key: &impl Contents, member: &[u8]) -> Option<f64> {
@@ -366,24 +371,34 @@ fn give(key: &mut Draft, member: &Field, score: f64) {
 
 /// Writes a member's score again, so that it outlives a concurrent removal. Among concurrent scores it stays where it was.
 fn keep(key: &mut Draft, member: &Field) {
-    if key.has_assigned(member) {
-        return;
+    if !key.has_assigned(member) {
+        let (assigned, _) = key.value(member).map(assigned_in).unwrap_or_default();
+        let total = score(key, member).filter(|it| *it != assigned && key.may_store_totals);
+        assign_again(key, member, assigned, total);
     }
+}
+
+fn assign_again(key: &mut Draft, member: &Field, assigned: f64, total: Option<f64>) {
     let is_given = matches!(key.value(member), Some(Value::Bytes([GIVEN, ..])));
-    let score = key.value(member).map_or(0.0, assigned_in);
-    match time_given(key, member).filter(|_| is_given) {
-        Some(time) => {
-            key.assign(member, &stored_score(score));
-            key.rank(member, time);
-        }
-        None => key.assign(member, &tagged(KEPT, score)),
+    let time = time_given(key, member).filter(|_| is_given);
+    let mut value = tagged(time.map_or(KEPT, |_| GIVEN), assigned).to_vec();
+    value.extend(total.into_iter().flat_map(f64::to_be_bytes));
+    key.assign(member, &value.into());
+    if let Some(time) = time {
+        key.rank(member, time);
     }
 }
 
 /// Adds what it takes to make the score `new`. That is the client's amount, but for the rounding that Redis would have done.
 fn raise(key: &mut Draft, member: &Field, new: f64) {
+    let (mut assigned, total) = key.value(member).map(assigned_in).unwrap_or_default();
+    // A total would count no longer beside the new increment.
+    if assigned != total && increments::total(key, member).is_none() {
+        assigned = total;
+        assign_again(key, member, assigned, None);
+    }
     let amount = || {
-        let assigned = decimal_of(key.value(member).map_or(0.0, assigned_in))?;
+        let assigned = decimal_of(assigned)?;
         let added = increments::total(key, member).unwrap_or_default();
         Amount::of(&(decimal_of(new)? - assigned - added))
     };

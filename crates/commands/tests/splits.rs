@@ -19,6 +19,7 @@ fn run(row: &mut Row, node: usize, time: usize, step: Step) -> Row {
         moment: &Moment::default(),
         footing: Footing::Quorum,
         own_clock: timestamp,
+        may_store_totals: true,
         seed: Rng::with_seed((3 * time + node) as u64).u64(..),
         max_reply_bytes: usize::MAX,
     };
@@ -336,5 +337,38 @@ fn two_renames_onto_one_key_leave_both_lists_and_no_list_twice() {
         assert_eq!(merged(&long), [1, 2, 3]);
         let both = merged(&short).into_iter().partition(|it| *it < 9);
         assert_eq!(both, (vec![1, 2, 3], vec![9]));
+    }
+}
+
+#[test]
+fn a_member_that_an_add_with_nx_saves_from_a_removal_keeps_what_was_added_to_its_score() {
+    for first in [zadd(3.0, false), zincrby(3.0)] {
+        let mut east = Row::default();
+        run(&mut east, 0, 1, first);
+        run(&mut east, 0, 2, zincrby(4.0));
+        let [mut west, mut south] = [east.clone(), east.clone()];
+        run(&mut east, 0, 3, zadd(9.0, true));
+        run(&mut west, 1, 3, zrem());
+        run(&mut south, 2, 3, zincrby(1.0));
+        assert_eq!(score(&east.merge(&south)), Some(8.0));
+
+        let mut healed = east.merge(&west);
+        assert_eq!(score(&healed), Some(7.0));
+        let later = [
+            (zadd(9.0, true), 7.0),
+            (zincrby(1.0), 8.0),
+            (zadd(2.0, false), 2.0),
+        ];
+        for ((step, right), time) in later.into_iter().zip(4..) {
+            run(&mut healed, 0, time, step);
+            assert_eq!(score(&healed), Some(right));
+        }
+        for by in [-7.0, -4.0, 1.0] {
+            let [mut one, mut other] = [east.merge(&west), east.merge(&west)];
+            run(&mut one, 0, 4, zincrby(by));
+            run(&mut other, 1, 4, zincrby(10.0));
+            assert_eq!(score(&one), Some(7.0 + by));
+            assert_eq!(score(&one.merge(&other)), Some(17.0 + by));
+        }
     }
 }
