@@ -311,6 +311,13 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [`HINCRBY` can give a wrong answer](bug-hincrby-answers-wrongly.md) (fixed): it is now refused on text, answered in turn, and nil when the quantity is not known.
 - [Expired sessions came back, and overwritten strings showed again](bug-sessions-came-back.md) (fixed): a Redis write now carries the time of two clocks.
 - [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md) (fixed by [stamps](stamps.md), but for deadlines from before an upgrade).
+- [Racing first adds lost the deadline](bug-racing-first-adds.md) (fixed): two writes in one delta passed for one.
+- [A write at the deadline left its key with none](bug-write-at-the-deadline.md) (fixed): it rested on the old key, and began a new one.
+- [A login after a checkout expired with the old cart](bug-login-after-a-checkout-expires.md) (fixed): a graft never knew which cart it joined.
+- [A merged line expired with a deadline that no read showed](bug-merged-line-beside-an-expired-cart.md) (fixed): an earlier cart's lines passed for that deadline's.
+- [The token of a write with `expires_in` lacked its deadline](bug-token-omits-the-deadline.md) (fixed): it was that of the changes alone.
+- [`expires_in` missed its own add](bug-expires-in-misses-its-add.md) (fixed): the deadline came from a read that lacked the add.
+- [A retry with `expires_in` made later adds expire](bug-retry-with-expires-in.md) (fixed): it replaced whatever deadline the key had by then.
 - [A checkout across the upgrade kept its deadline](bug-checkout-across-the-upgrade.md) (fixed): an old context's time passed for a deadline that was over.
 - [A cart lost its deadline, and expired lines came back](bug-deadline-lost-with-a-node-down.md) (fixed): footings took silence for a checkout.
 - [A line that was saved for later and moved back expired](bug-line-moved-back-expires.md) (fixed): the deadline of the emptied cart was only idle.

@@ -72,6 +72,8 @@ struct Carts {
 /// The last two writes of a merge.
 struct Move {
     graft: Row,
+    /// Says which cart the graft joins, if a read could tell.
+    stamp: Option<Change>,
     clearing: Row,
     _permit: Option<MemoryPermit>,
 }
@@ -122,9 +124,12 @@ impl Merge {
                 return Err(failure);
             }
         };
-        let write = |key: &Key, delta: Row| Write {
-            w: self.w,
-            ..Write::of(key.clone(), Edit::Cart(vec![Change::Graft(delta.into())]))
+        let write = |key: &Key, delta: Row, stamp: Option<Change>| {
+            let changes = [Change::Graft(delta.into())].into_iter().chain(stamp);
+            Write {
+                w: self.w,
+                ..Write::of(key.clone(), Edit::Cart(changes.collect()))
+            }
         };
         let mut merged = Merged {
             token: None,
@@ -132,14 +137,14 @@ impl Merge {
         };
         if !planned.graft.is_empty() {
             let mut saved = store
-                .write(client, write(&self.cart, planned.graft))
+                .write(client, write(&self.cart, planned.graft, planned.stamp))
                 .await?;
             own_writes.remember(&self.cart, &mut saved);
             merged.token = Some(store.receipt(&self.cart, &saved).0);
             merged.degraded |= saved.degraded;
         }
         if !planned.clearing.is_empty() {
-            let mut write = write(&self.guest, planned.clearing);
+            let mut write = write(&self.guest, planned.clearing, None);
             // A later edit of the guest's cart spares the shopper's lines only if it meets the move.
             if !merged.degraded {
                 write.w = self.w.map(|w| w.max(majority(store)));
@@ -229,8 +234,10 @@ impl Merge {
                         graft = graft.merge(&correction.taking);
                         clearing = clearing.merge(&correction.taken);
                     }
+                    let shopper = carts.shopper.filter(|it| !it.degraded);
                     return Ok(Move {
                         graft,
+                        stamp: shopper.and_then(|it| it.moment.stamping(Some(&it.decoded), None)),
                         clearing,
                         _permit: carts._permit,
                     });
@@ -299,6 +306,7 @@ impl Merge {
             }
             let read = Read {
                 or_any_copy: !self.terms.depend_on_the_shopper(),
+                evidence: Evidence::Clocks,
                 max_bytes,
                 ..Read::of(self.cart.clone())
             };

@@ -362,6 +362,7 @@ mod tests {
             known: None,
             degraded: false,
             renewed: None,
+            is_retry: false,
         }
     }
 

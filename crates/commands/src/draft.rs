@@ -103,6 +103,14 @@ impl<'a> Draft<'a> {
         self.only_adds = command.only_adds();
         self.max_reply_bytes = max_reply_bytes;
         self.earlier_changes = self.changes.len();
+        // A transaction may have been watched, and a script may go by any reply.
+        self.needs_the_key |=
+            (command.is_transaction || command.shows_contents()) && self.is_sure_of_the_time();
+    }
+
+    /// Whether a key that the read has shown was truly alive during it.
+    fn is_sure_of_the_time(&self) -> bool {
+        self.footing == Footing::Quorum && self.moment.clocks.is_some_and(|it| it.agree)
     }
 
     /// Call after its last. Says whether it has moved the deadline of what was read.
@@ -169,6 +177,9 @@ impl<'a> Draft<'a> {
     }
 
     fn apply(&mut self, step: &Step, reply: &mut Reply) -> Result<(), ReplyTooLarge> {
+        // An increment that outlived its total would begin a counter whose client is never told 1, and so sets no deadline.
+        self.needs_the_key |=
+            (step.counts() || step.rests_on_the_key()) && self.is_sure_of_the_time();
         let lines_before = self.line_count;
         match step {
             Step::Show(view) => {
@@ -198,10 +209,6 @@ impl<'a> Draft<'a> {
                 self.set_quietly(stored.clone(), false, NewDeadline::None);
             }
             Step::Edit(edit) => {
-                // An increment that outlived its total would begin a counter whose client is never told 1, and so sets no deadline.
-                self.needs_the_key |= edit.counts()
-                    && self.footing == Footing::Quorum
-                    && self.moment.clocks.is_some_and(|it| it.agree);
                 edit.apply(self, reply);
                 if edit.shows_contents() {
                     reply.fits(self.max_reply_bytes)?;
@@ -513,22 +520,25 @@ mod tests {
         moment
     }
 
-    fn found_string(moment: Moment, deadline: Option<u64>) -> Found {
-        let string = Change::Set {
-            field: fields::STRING.into(),
-            value: fields::stored_string(b"7"),
-        };
+    fn two_dots() -> Allocation {
         let dot = |start| Span {
             lane: Lane(1),
             start,
             end: start + 1,
         };
-        let allocation = Allocation {
+        Allocation {
             spans: [0, 1].map(dot).into_iter().collect(),
             timestamp: Timestamp(1),
+        }
+    }
+
+    fn found_string(moment: Moment, deadline: Option<u64>) -> Found {
+        let string = Change::Set {
+            field: fields::STRING.into(),
+            value: fields::stored_string(b"7"),
         };
         let deadline = deadline.map(|time| moment.assigning(Deadline::At(Timestamp(time))));
-        let decoded = Plan::of([string].into_iter().chain(deadline)).delta(None, &allocation);
+        let decoded = Plan::of([string].into_iter().chain(deadline)).delta(None, &two_dots());
         Found { decoded, moment }
     }
 
@@ -549,7 +559,10 @@ mod tests {
     }
 
     fn changes_of(found: &Found, steps: Vec<Step>) -> Vec<Change> {
-        let job = Job::of(Command::transaction(steps));
+        let job = Job::of(match &steps[..] {
+            [step] => Command::of(step.clone()),
+            _ => Command::transaction(steps),
+        });
         let basis = Basis {
             row: &found.decoded,
             moment: &found.moment,
@@ -599,6 +612,38 @@ mod tests {
     fn a_set_that_went_ahead_only_because_its_key_lived_counts_as_made_in_time() {
         assert_eq!(time_of_a_set_at_the_deadline(Some(true)), Timestamp(1000));
         assert_eq!(time_of_a_set_at_the_deadline(None), Timestamp(1010));
+    }
+
+    /// It may have been watched, or have asked whether the key exists.
+    #[test]
+    fn a_transaction_that_found_its_key_alive_counts_as_made_in_time() {
+        let found = found_string(moment_between(990, 1010), Some(1000));
+        let changes = changes_of_sets(&found, None, &[NewDeadline::Unchanged; 2]);
+        assert_eq!(stamp_of(changes).made, Timestamp(1000));
+    }
+
+    #[test]
+    fn only_a_push_that_could_make_its_list_outlives_a_deadline_that_passed_during_its_read() {
+        let push = |only_if_exists| {
+            vec![Step::Edit(Edit::List(crate::ListEdit::Push {
+                end: crate::End::Right,
+                elements: vec!["mug".into()],
+                only_if_exists,
+            }))]
+        };
+        let mut found = found_string(moment_between(990, 1010), None);
+        found.decoded = Row::default();
+        let mut plan = Plan::of(changes_of(&found, push(false)));
+        plan.push(found.moment.assigning(Deadline::At(Timestamp(1000))));
+        found.decoded = plan.delta(None, &two_dots());
+        assert_eq!(
+            stamp_of(changes_of(&found, push(true))).made,
+            Timestamp(1000)
+        );
+        assert_eq!(
+            stamp_of(changes_of(&found, push(false))).made,
+            Timestamp(1010)
+        );
     }
 
     #[test]

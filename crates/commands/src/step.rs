@@ -112,6 +112,13 @@ impl Step {
         self.is_edit_that(Edit::counts)
     }
 
+    /// Whether it, or what its client has put after it, may go ahead only because the key exists.
+    pub(crate) fn rests_on_the_key(&self) -> bool {
+        self.shows_contents()
+            || self.is_edit_that(|it| !it.is_blind())
+            || (matches!(self, Self::Expire { .. }) && !self.is_plain_expire())
+    }
+
     fn is_edit_that(&self, is: fn(&Edit) -> bool) -> bool {
         matches!(self, Self::Edit(edit) if is(edit))
     }

@@ -76,6 +76,15 @@ pub fn doubts(copy: &Row, delta: &Row, home: Belief, clock: impl FnOnce() -> Tim
     }
 }
 
+/// Whether a delta has a line that its own deadline is not for. It then holds several writes, of which each took itself for the cart's
+/// first, and each is to be reviewed beside the others.
+pub fn is_of_two_carts(delta: &Row) -> bool {
+    let leaves_a_line = |own: Lifetime| {
+        !own.is_blank() && lines(delta).any(|(_, it)| !own.was_given_to(it.born.unwrap_or(it.made)))
+    };
+    is_involved(delta) && Lifetime::all_in(delta).any(|(_, it)| leaves_a_line(it))
+}
+
 /// All that expiry needs of a copy: its records, and its lines' dots and stamps under one name.
 pub fn outline(copy: &Row) -> Row {
     const NAME: &[u8] = b"-";

@@ -27,7 +27,7 @@ mod tests;
 pub mod timeline;
 mod writing;
 
-pub use amending::{Belief, Correction, Review, doubts, outline, with_followers};
+pub use amending::{Belief, Correction, Review, doubts, is_of_two_carts, outline, with_followers};
 pub use old_rows::conversion;
 pub use readings::{Clocks, Evidence};
 pub use records::{DEADLINE, Deadline, is_expiry_field, may_have_expired};

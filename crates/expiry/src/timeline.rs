@@ -137,10 +137,11 @@ impl<'a> Timeline<'a> {
     fn hide(&mut self, dots: &Row) {
         let lowerings = self.row.bookkeeping();
         self.hidden = self.hidden.merge(&dots.without(&lowerings));
-        let left = self.row.merge(&self.hidden);
+        let mut left = self.row.merge(&self.hidden);
         if !lowerings.is_empty() {
             self.hidden =
                 (self.hidden.merge(&left.idle_lowerings())).merge(&left.excused_tickets());
+            left = left.merge(&self.hidden);
         }
         self.left = Some(left);
     }
@@ -164,9 +165,11 @@ impl<'a> Timeline<'a> {
         let is_for = |it: Stamp| spell.is_for(it.born.unwrap_or(it.made));
         // A line whose writer could see no cart has joined the one that was there.
         let lapses = self.lapses.iter().filter(|(_, lapse)| lapse.time <= end);
+        // A lapse also names what earlier spells took.
+        let earlier = || union(spell.lifetimes().map(|it| it.hidden.clone())).merge(&self.hidden);
         let had_lines = lapses
             .clone()
-            .any(|(_, it)| it.time == end && !it.hidden.is_empty());
+            .any(|(_, it)| it.time == end && !it.hidden.without(&earlier()).is_empty());
         let first = lines(self.left())
             .filter(|it| is_for(it.1))
             .map(|it| it.1.made);

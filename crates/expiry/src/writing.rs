@@ -74,6 +74,16 @@ impl Moment {
         }
     }
 
+    /// Has a deadline count the lines of a saved write among those that the read showed.
+    pub fn include(&mut self, delta: &Row) {
+        let (covered, births) = &mut **self.shown.get_or_insert_default();
+        *covered =
+            covered.merge(&Row::killing(lines(delta).map(|(dots, _)| dots)).without(&self.hidden));
+        births.extend(lines(delta).map(|(_, it)| it.born.unwrap_or(it.made)));
+        births.sort_unstable();
+        births.dedup();
+    }
+
     /// The dots that have expired.
     pub fn hidden(&self) -> &Row {
         &self.hidden

@@ -280,6 +280,8 @@ pub struct Saved {
     pub degraded: bool,
     /// If it had a [`Write::lifetime`].
     pub renewed: Option<Renewed>,
+    /// It is a write to a cart, and the node that numbered it had stored an earlier attempt with its idempotency key.
+    pub is_retry: bool,
 }
 
 /// How a deadline that was given with no read has turned out.

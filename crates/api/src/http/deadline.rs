@@ -4,28 +4,32 @@
 //! as it is by then, and no idempotency key can make it count once.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
-use cartwheel_causal::{Change, Row};
+use cartwheel_causal::{Change, Row, makes_a_key};
 use cartwheel_commands::When;
 use cartwheel_protocol::{Deadline, Edit, Evidence, Found, Read, Write};
 use cartwheel_ring::{Key, Space};
 use futures_util::TryFutureExt;
 use futures_util::future::OptionFuture;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use super::extract::{self, IDEMPOTENCY_KEY, Query, key_in};
 use super::parameters::{KeyPath, WriteQuery};
-use super::{Problem, Receipt, Reservation, is_safe_to_repeat};
+use super::{Problem, Receipt, Reservation, is_safe_to_repeat, only_removes};
 use crate::check::Wrong;
 use crate::lifetime::{check_renewal, now_of};
 use crate::listener::Shared;
 use crate::store::{Failure, Store};
+
+/// How long a removal waits for the read that tells whether it is a repeat.
+const PATIENCE: Duration = Duration::from_millis(500);
 
 /// When a cart is to expire. A time that has passed deletes it.
 #[derive(Deserialize, ToSchema)]
@@ -54,6 +58,17 @@ pub struct DeadlineReceipt {
     token: Option<String>,
     /// The read or the write was degraded. A later deadline that the read missed would still count.
     degraded: bool,
+}
+
+impl DeadlineReceipt {
+    fn of_no_change(found: &Found) -> Self {
+        Self {
+            empty: found.decoded.key_type().is_none(),
+            expires_at: None,
+            token: None,
+            degraded: found.degraded,
+        }
+    }
 }
 
 /// Have a cart expire
@@ -131,7 +146,16 @@ async fn replace_deadline(
     let began = Instant::now();
     let found = reservation.read(store, read).await?;
     Ok(Json(
-        save_deadline(store, reservation, key, query.w, (found, began), when).await?,
+        save_deadline(
+            store,
+            reservation,
+            key,
+            query.w,
+            (found, began),
+            when,
+            &Row::default(),
+        )
+        .await?,
     ))
 }
 
@@ -143,6 +167,10 @@ pub(super) async fn write_and_renew(
     lifetime: When,
 ) -> Result<Receipt, Problem> {
     let (key, w, only_adds) = (write.key.clone(), write.w, write.context.is_none());
+    let seen = write
+        .context
+        .as_ref()
+        .map_or_else(Row::default, |it| it.dots().seen());
     let status = match is_safe_to_repeat(&write) {
         true => StatusCode::SERVICE_UNAVAILABLE,
         false => StatusCode::GATEWAY_TIMEOUT,
@@ -158,22 +186,49 @@ pub(super) async fn write_and_renew(
             .read(store, read)
             .map_ok(move |found| (found, began))
     };
+    // A write that only removes has no receipt, so only an earlier read can tell that it is a repeat.
+    let earlier =
+        OptionFuture::from(only_removes(&write).then(|| timeout(PATIENCE, read(Row::default()))));
+    let earlier_lines = earlier.await.map(|outcome| match outcome {
+        Ok(Ok((found, _))) => lines_of(&found.decoded),
+        _ => Row::default(),
+    });
     // A read beside an add saves a round trip, and is in time for the old deadline if the add was.
     let beside = OptionFuture::from(only_adds.then(|| read(Row::default())));
-    let (beside, receipt) = tokio::join!(beside, Receipt::of(store, reservation.client(), write));
-    let receipt = receipt?;
+    let (beside, written) = tokio::join!(beside, Receipt::of(store, reservation.client(), write));
+    let (receipt, saved) = written?;
+    let is_repeat = saved.is_retry || earlier_lines.is_some_and(|it| !meets(&saved.delta, &it));
     let renewal = async {
-        let basis = match beside
-            .and_then(Result::ok)
-            .filter(|(found, _)| found.decoded.key_type().is_some())
-        {
-            Some(basis) => basis,
-            None => read(store.checker.after(&key, &[&receipt.token])?).await?,
-        };
-        save_deadline(store, reservation, key.clone(), w, basis, Some(lifetime)).await
+        let beside = beside.and_then(Result::ok);
+        let (found, began) =
+            match beside.filter(|(found, _)| !is_repeat && found.decoded.key_type().is_some()) {
+                Some((mut found, began)) => {
+                    found.moment.include(&saved.delta);
+                    (found, began)
+                }
+                None => read(saved.token.clone()).await?,
+            };
+        if is_repeat && !may_repeat(&found, &seen.merge(&saved.delta.seen()), lifetime) {
+            return Ok(DeadlineReceipt {
+                expires_at: now_of(&found).expiry_of(Deadline::of(&found.decoded)),
+                ..DeadlineReceipt::of_no_change(&found)
+            });
+        }
+        let basis = (found, began);
+        save_deadline(
+            store,
+            reservation,
+            key.clone(),
+            w,
+            basis,
+            Some(lifetime),
+            &saved.token,
+        )
+        .await
     };
     match renewal.await {
         Ok(renewed) => Ok(Receipt {
+            token: renewed.token.unwrap_or(receipt.token),
             expires_at: renewed.expires_at,
             degraded: receipt.degraded || renewed.degraded,
             ..receipt
@@ -185,7 +240,30 @@ pub(super) async fn write_and_renew(
     }
 }
 
-/// Replaces the deadline that a read has `found`, which `began` then.
+/// Whether the repeat of a write that has `seen` or made these dots is to give its `lifetime` again, in case its first attempt stopped
+/// short of that. Others may have renewed the cart since, or checked it out and begun a new one.
+fn may_repeat(found: &Found, seen: &Row, lifetime: When) -> bool {
+    let (row, now) = (&*found.decoded, now_of(found));
+    match Deadline::of(row) {
+        // On a cart that seems empty, it can only lengthen a deadline that is out of sight.
+        None => row.key_type().is_none() || meets(seen, &lines_of(row)),
+        deadline => now
+            .expiry_of(deadline)
+            .is_some_and(|end| end < now.time_of(lifetime)),
+    }
+}
+
+/// The dots that make a cart exist, as dead.
+fn lines_of(row: &Row) -> Row {
+    let lines = row.live_stamps().filter(|(field, ..)| makes_a_key(field));
+    Row::killing(lines.map(|(_, dots, _)| dots))
+}
+
+fn meets(row: &Row, dots: &Row) -> bool {
+    dots.spans().any(|it| row.has_seen(it))
+}
+
+/// Replaces the deadline that a read has `found`, which `began` then. The receipt's token includes the `earlier` one.
 async fn save_deadline(
     store: &Store,
     reservation: &Reservation,
@@ -193,15 +271,11 @@ async fn save_deadline(
     w: Option<usize>,
     (found, began): (Found, Instant),
     when: Option<When>,
+    earlier: &Row,
 ) -> Result<DeadlineReceipt, Failure> {
     let (row, now) = (&*found.decoded, now_of(&found));
-    let empty = row.key_type().is_none();
-    let mut receipt = DeadlineReceipt {
-        empty,
-        expires_at: None,
-        token: None,
-        degraded: found.degraded,
-    };
+    let mut receipt = DeadlineReceipt::of_no_change(&found);
+    let empty = receipt.empty;
     let deadline = when.map_or(Some(Deadline::Never), |when| now.deadline(when));
     if empty && deadline.is_none() {
         return Ok(receipt);
@@ -213,7 +287,8 @@ async fn save_deadline(
         ..Write::of(key.clone(), Edit::Cart(vec![change]))
     };
     reservation.client().ensure_present(row)?;
-    let saved = store.write(reservation.client(), write).await?;
+    let mut saved = store.write(reservation.client(), write).await?;
+    saved.token = earlier.and_token(&saved.token);
     if deadline.is_some() {
         check_renewal(&found, began.elapsed())?;
     }

@@ -144,7 +144,7 @@ async fn answer(
         }
         Request::Write(write) => Receipt::of(store, client, write)
             .await
-            .map(|receipt| put_json(&receipt, output)),
+            .map(|(receipt, _)| put_json(&receipt, output)),
         _ => unreachable!("a plain request reads or writes one cart"),
     };
     let Err(problem) = written else {

@@ -31,7 +31,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use bytes::Bytes;
 use cartwheel_causal::Change;
-use cartwheel_protocol::{Edit, Write};
+use cartwheel_protocol::{Edit, Saved, Write};
 use serde::Serialize;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::{OpenApi, ToSchema};
@@ -193,7 +193,7 @@ struct Receipt {
 
 impl Receipt {
     /// Makes the write.
-    async fn of(store: &Store, client: &Client, write: Write) -> Result<Self, Problem> {
+    async fn of(store: &Store, client: &Client, write: Write) -> Result<(Self, Saved), Problem> {
         let key = write.key.clone();
         let problem = match is_safe_to_repeat(&write) {
             true => Problem::of_repeatable,
@@ -201,20 +201,24 @@ impl Receipt {
         };
         let saved = store.write(client, write).await.map_err(problem)?;
         let (token, context) = store.receipt(&key, &saved);
-        Ok(Self {
+        let receipt = Self {
             token,
             context,
             expires_at: None,
             degraded: saved.degraded,
-        })
+        };
+        Ok((receipt, saved))
     }
 }
 
 /// A removal takes only what its context saw, however often it is made.
 fn is_safe_to_repeat(write: &Write) -> bool {
+    write.idempotency_key.is_some() || only_removes(write)
+}
+
+fn only_removes(write: &Write) -> bool {
     let removes = |change: &Change| matches!(change, Change::Remove { .. } | Change::Clear);
-    write.idempotency_key.is_some()
-        || matches!(write.edit, Edit::Delete)
+    matches!(write.edit, Edit::Delete)
         || matches!(&write.edit, Edit::Cart(changes) if changes.iter().all(removes))
 }
 
@@ -225,5 +229,5 @@ async fn save(
 ) -> Result<Json<Receipt>, Problem> {
     Receipt::of(&shared.store, reservation.client(), write)
         .await
-        .map(Json)
+        .map(|(receipt, _)| Json(receipt))
 }

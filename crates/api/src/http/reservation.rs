@@ -45,6 +45,8 @@ impl Reservation {
     }
 
     pub(super) async fn read(&self, store: &Store, read: Read) -> Result<Found, Failure> {
+        // A request must not wait for room while it holds that of an earlier read.
+        self.replace(None);
         let (outcome, permit) = read_within_budget(&store.handle, &self.client, read, None).await;
         self.replace(permit);
         store::found(outcome)

@@ -136,6 +136,62 @@ fn a_write_with_expires_in_gives_a_new_cart_a_deadline_and_moves_an_old_ones() -
     Ok(())
 }
 
+/// Sends one change with an idempotency key, and gives the answer.
+fn post_keyed(http: &mut Client, key: &str, body: &Value) -> Result<Value> {
+    let (path, body) = (format!("/v1/carts/{key}"), body.to_string());
+    http.send("POST", &path, &[("Idempotency-Key", "k")], body.as_bytes())?
+        .json()
+}
+
+#[test]
+fn a_retry_with_expires_in_shortens_no_deadline_and_gives_none_to_a_new_cart() -> Result<()> {
+    let cluster = three_nodes()?;
+    let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
+    for op in ["add", "set", "remove"] {
+        for (command, rest) in [("PERSIST", ""), ("EXPIRE", " 900000"), ("DEL", "")] {
+            let key = &format!("{op}-{command}");
+            redis.say(&format!("HSET {key} mug 1 hat 1"))?;
+            let mut body = json!({"changes": [{"op": op, "item": "mug"}], "expires_in": 5000});
+            if op != "remove" {
+                body["changes"][0]["quantity"] = json!(2);
+            }
+            if op != "add" {
+                body["context"] = http.cart(key)?.json()?["context"].take();
+            }
+            assert!(post_keyed(http, key, &body)?["expires_at"].is_number());
+            redis.say(&format!("{command} {key}{rest}"))?;
+            http.add(key, "pen", 1)?.json()?;
+            let deadline = http.cart(key)?.json()?["expires_at"].take();
+            assert_eq!(
+                post_keyed(http, key, &body)?["expires_at"],
+                deadline,
+                "{key}"
+            );
+            assert_eq!(http.cart(key)?.json()?["expires_at"], deadline, "{key}");
+        }
+    }
+    Ok(())
+}
+
+/// A first attempt with no `expires_in` leaves what one does that stops halfway.
+#[test]
+fn a_retry_saves_the_deadline_that_its_first_attempt_did_not_and_its_token_has_that() -> Result<()>
+{
+    let cluster = three_nodes()?;
+    let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
+    redis.pipeline(&["HSET old hat 1", "EXPIRE old 1000"])?;
+    for key in ["new", "old"] {
+        let mut body = json!({"changes": [{"op": "add", "item": "mug", "quantity": 1}]});
+        let of_the_add = post_keyed(http, key, &body)?["token"].take();
+        assert_eq!(post_keyed(http, key, &body)?["token"], of_the_add);
+        body["expires_in"] = json!(5000);
+        assert_ne!(post_keyed(http, key, &body)?["token"], of_the_add);
+        let left: i64 = redis.say(&format!("TTL {key}"))?[1..].parse()?;
+        assert!(left > 4000, "{key} has {left} s");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_batch_gives_each_cart_as_a_read_would() -> Result<()> {
     let cluster = three_nodes()?;

@@ -30,6 +30,8 @@ pub(super) struct Stamping {
     /// The records that a correction has ended. They are no part of what the client wrote.
     ended: Row,
     pub renewed: Option<Renewed>,
+    /// Its home has stored an earlier attempt.
+    pub is_retry: bool,
 }
 
 impl Stamping {
@@ -66,7 +68,7 @@ impl Stamping {
         }
     }
 
-    /// A graft asks no home for dots, so which cart it joins is left to its replicas and readers.
+    /// A graft asks no home for dots, so which cart it joins is left to its merge's read, or else to its replicas and readers.
     pub fn stamp_graft(&mut self, plan: &Plan) {
         // To the guest's cart, a merge is the removal of the lines that it moves.
         if let Some(clearing) = plan.graft().filter(|it| it.has_moves())
@@ -82,10 +84,17 @@ impl Stamping {
         if let Some((graft, occasion)) = plan.graft().filter(has_lines).zip(self.occasion.as_mut())
         {
             occasion.ends_first = graft.ended();
-            let stamp = Stamp {
-                made: self.came.time,
-                ..Stamp::default()
-            };
+            let read = plan.stamp.unwrap_or_default();
+            let made = self.came.time.max(read.made);
+            // A cart that it begins is born with it, and not with that read.
+            let born = read.born.map(|born| {
+                if born < read.made {
+                    born
+                } else {
+                    born.max(made)
+                }
+            });
+            let stamp = Stamp { made, born, ..read };
             self.stamped = Some(Stamped {
                 stamp,
                 is_final: false,
@@ -107,6 +116,7 @@ impl Stamping {
         context: Option<&Context>,
         allocation: &Allocation,
     ) {
+        self.is_retry = offered.as_ref().is_some_and(|it| it.is_final);
         self.stamped = self.stamped.take().or(offered);
         if let Some(renewal) = self.renewal() {
             plan.push(renewal.assigning());

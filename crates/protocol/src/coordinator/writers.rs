@@ -415,6 +415,7 @@ impl Writer {
             is_on_quorum: has_usual_w && !degraded,
             laggards,
             renewed: self.stamping.renewed,
+            is_retry: self.stamping.is_retry,
             delta: self.delta,
         }
     }

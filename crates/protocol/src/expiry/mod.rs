@@ -32,7 +32,8 @@ mod witnesses;
 pub(crate) use cartwheel_expiry::records::{REPORTED_FIELDS, is_involved, shown_expiries};
 pub(crate) use cartwheel_expiry::{
     Belief, Renewal, Review, Rules, cleared, complete, conversion, delta, doubts, ends_first,
-    flags, outline, prepare, stamp_at_home, stamp_of_attempt, stamped, with_followers, with_signs,
+    flags, is_of_two_carts, outline, prepare, stamp_at_home, stamp_of_attempt, stamped,
+    with_followers, with_signs,
 };
 pub use cartwheel_expiry::{
     Clocks, DEADLINE, Deadline, Evidence, Moment, falls_due, is_expiry_field, may_have_expired,

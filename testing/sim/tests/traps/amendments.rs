@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use cartwheel_causal::Change;
-use cartwheel_protocol::{DEADLINE, Edit, Level, Refusal, Renewed, Reply, Request, Write};
+use cartwheel_protocol::{
+    DEADLINE, Deadline, Edit, Level, Refusal, Renewed, Reply, Request, Write,
+};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, add, cart, expire, millis, remove, seconds};
 
 use crate::expiry::mug_for;
-use crate::missed_deadlines::nine_at;
+use crate::missed_deadlines::{give_lifetime, nine_at};
 use crate::renewals::{clear, heal, mug_and_a_cut};
 use crate::{neighbours, nine};
 
@@ -298,6 +300,42 @@ fn a_hot_cart_that_is_renewed_with_each_add_stays_small_and_takes_no_second_roun
         (1000, 1)
     );
     assert!(row.encode().len() < 400, "{row:?}");
+}
+
+/// Both may be stamped from the home's empty copy, and then be saved as one delta.
+#[test]
+fn a_carts_first_adds_share_the_deadline_that_one_of_them_brings() {
+    let (mut cluster, _) = nine(&cart("k"));
+    cluster.run_for(seconds(2));
+    for round in 0..180 {
+        let name = format!("k{round}");
+        let key = cart(&name);
+        let home = cluster.owners(&key)[0];
+        let [b, c] = neighbours(&cluster, home);
+        let [first, second] = [round % 3, round / 3 % 3].map(|it| [home, b, c][it]);
+        let (field, quantity) = (b"pen"[..].into(), 1);
+        let pen = Write::of(
+            key.clone(),
+            Edit::Cart(vec![Change::Add { field, quantity }]),
+        );
+        cluster.begin_unrecorded(first, renewal(&key, Some("mug"), seconds(1000)));
+        cluster.run_for(Duration::from_micros(round as u64 / 9 * 50));
+        cluster.begin_unrecorded(second, Request::Write(pen));
+        cluster.run_for(millis(500));
+        let renewed = [(); 2].map(|()| match cluster.take_unrecorded() {
+            Some((_, Reply::Saved(saved))) => saved.renewed,
+            other => panic!("an add got {other:?}"),
+        });
+        // The Redis interface then does this before it answers.
+        if renewed.contains(&Some(Renewed::InDoubt)) {
+            give_lifetime(&mut cluster, first, &name, 1000);
+        }
+        let shown = crate::merges::read(&mut cluster, home, &name).decoded;
+        assert!(
+            Deadline::of(&shown).is_some(),
+            "cart {round} has no deadline"
+        );
+    }
 }
 
 /// The hat copies the birth of the pen, which is about to be amended.

@@ -1,8 +1,8 @@
 //! A checkout that could not see a deadline still drops it, also for adds that could not see the checkout.
 
-use cartwheel_causal::Sign;
+use cartwheel_causal::{Plan, Sign};
 use cartwheel_checker::{Change, OperationId, Write};
-use cartwheel_protocol::{Deadline, Level};
+use cartwheel_protocol::{Deadline, Edit, Level, Reply, Request, Saved};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, expire, millis, remove, seconds, set};
 
@@ -349,7 +349,7 @@ fn add_one(cluster: &mut Cluster, via: Host, key: &str, item: &str) {
     merges::save(cluster, via, cart(key), None, add);
 }
 
-fn give_lifetime(cluster: &mut Cluster, via: Host, key: &str, lifetime: u64) {
+pub fn give_lifetime(cluster: &mut Cluster, via: Host, key: &str, lifetime: u64) {
     let seen = merges::read(cluster, via, key);
     let deadline = Deadline::after(seconds(lifetime), seen.moment.clocks);
     let change = seen.moment.assigning(deadline);
@@ -388,4 +388,110 @@ fn a_line_that_is_moved_away_and_back_outlives_the_deadline_of_the_cart_that_it_
     move_all(&mut cluster, a, "later", "ada");
     cluster.run_for(seconds(13));
     assert_eq!(merges::shown(&mut cluster, a, "ada"), "3 hat, 1 pen");
+}
+
+/// The first read after the idle deadline saves a lapse, and the second goes by that.
+#[test]
+fn a_merged_line_outlives_a_deadline_that_was_given_while_the_cart_had_only_expired_lines() {
+    let (mut cluster, [a, ..]) = nine(&cart("ada"));
+    (0..2).for_each(|_| add_one(&mut cluster, a, "ada", "mug"));
+    give_lifetime(&mut cluster, a, "ada", 1);
+    let seen = merges::read(&mut cluster, a, "ada");
+    let lowering = seen.decoded.lowering(&Plan::default(), b"mug", 1).unwrap();
+
+    merges::save(&mut cluster, a, cart("ada"), Some(&seen), lowering.change);
+    cluster.run_for(millis(1300));
+    give_lifetime(&mut cluster, a, "ada", 2);
+    add_one(&mut cluster, a, "guest", "hat");
+    move_all(&mut cluster, a, "guest", "ada");
+    cluster.run_for(millis(2300));
+    for _ in 0..2 {
+        assert_eq!(merges::shown(&mut cluster, a, "ada"), "1 hat");
+    }
+}
+
+fn save_all(
+    cluster: &mut Cluster,
+    via: Host,
+    key: &Key,
+    changes: Vec<cartwheel_causal::Change>,
+) -> Saved {
+    let write = cartwheel_protocol::Write::of(key.clone(), Edit::Cart(changes));
+    match cluster.ask_unrecorded(via, Request::Write(write)) {
+        Some(Reply::Saved(saved)) => saved,
+        other => panic!("the write got {other:?}"),
+    }
+}
+
+#[test]
+fn a_login_after_a_checkout_takes_no_deadline_of_the_old_cart_from_beyond_a_cut() {
+    let (mut cluster, [large, _, small]) = nine(&cart("ada"));
+    add_one(&mut cluster, large, "ada", "mug");
+    add_one(&mut cluster, large, "guest", "hat");
+    cluster.run_for(seconds(2));
+    let [d, e] = neighbours(&cluster, small);
+    cluster.isolate(&[small, d, e]);
+    add_one(&mut cluster, small, "ada", "pen");
+    give_lifetime(&mut cluster, small, "ada", 25);
+    let seen = merges::read(&mut cluster, large, "ada");
+    merges::save(
+        &mut cluster,
+        large,
+        cart("ada"),
+        Some(&seen),
+        cartwheel_causal::Change::Clear,
+    );
+
+    let [guest, ada] = ["guest", "ada"].map(|it| merges::read(&mut cluster, large, it));
+    let graft = guest.decoded.graft(cart("guest").as_bytes());
+    let mut changes = vec![cartwheel_causal::Change::Graft(graft.into())];
+    changes.extend(ada.moment.stamping(Some(&ada.decoded), None));
+    save_all(&mut cluster, large, &cart("ada"), changes);
+    heal(&mut cluster);
+    assert_eq!(merges::shown(&mut cluster, large, "ada"), "1 hat");
+}
+
+/// The pen's home has missed the mug, and so gives the pen a birth that the read cannot know.
+#[test]
+fn a_deadline_from_a_read_beside_an_add_takes_that_add() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    lag(&mut cluster, c);
+    add_one(&mut cluster, a, "k", "mug");
+    let mut beside = merges::read(&mut cluster, a, "k");
+    let (field, quantity) = (b"pen"[..].into(), 1);
+    let pen = save_all(
+        &mut cluster,
+        c,
+        &key,
+        vec![cartwheel_causal::Change::Add { field, quantity }],
+    );
+    beside.moment.include(&pen.delta);
+    let deadline = beside
+        .moment
+        .assigning(Deadline::after(seconds(2), beside.moment.clocks));
+    merges::save(&mut cluster, a, key, Some(&beside), deadline);
+    cluster.release();
+    cluster.run_for(seconds(3));
+    assert_eq!(merges::shown(&mut cluster, a, "k"), "");
+}
+
+#[test]
+fn a_checkout_on_one_node_in_a_cut_drops_a_deadline_that_it_missed() {
+    let key = cart("k");
+    let (mut cluster, [large, small]) = mug_and_a_cut(&key, None);
+    renew(&mut cluster, large, &key, 25);
+    let read = cluster.read(small, &key);
+    cluster.run_for(seconds(3));
+    cluster.save(
+        small,
+        &key,
+        Write {
+            w: 1,
+            ..remove(read, "mug")
+        },
+    );
+    cluster.save(large, &key, add("pen", 1));
+    heal(&mut cluster);
+    assert_eq!(cluster.shows(large, &key), "1 pen", "a saved add is lost");
 }

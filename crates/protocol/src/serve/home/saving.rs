@@ -118,6 +118,9 @@ impl Saving {
         {
             findings.outlines.get_or_insert_default().before = expiry::outline(&copy);
         }
+        if expiry::is_of_two_carts(&row) {
+            findings.outlines.get_or_insert_default().at_home = expiry::outline(&row);
+        }
         let waited = waited.saturating_add(turn.peers.round_trip(entry) / 2);
         let write = Write {
             entry: Some((entry, tag)),

@@ -67,7 +67,8 @@ impl<'a> Stamper<'a> {
         };
         Some(Stamped {
             stamp,
-            is_final: repeated.is_some(),
+            is_final: earlier_attempt
+                .is_some_and(|it| it.spans.iter().any(|dots| self.copy.has_seen(*dots))),
             renewal,
         })
     }
