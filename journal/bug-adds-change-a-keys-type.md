@@ -4,7 +4,7 @@
 
 ## How it showed
 
-With no fault, `HINCRBY` on a set, list or counter succeeded if the key had been a cart that expired a second earlier. `CART.ADD` and `CART.WRITE` always did. `TYPE` then said `hash`.
+With no fault, `HINCRBY` on a set, list or counter succeeded if the key had been a cart that expired a second earlier. `CART.ADD`, `CART.WRITE` and `CART.MERGE` always did. `TYPE` then said `hash`.
 
 ## Cause
 
@@ -12,7 +12,7 @@ The home went by its stored copy, which counts as a hash while it has any line, 
 
 ## Fix
 
-The home holds an add back for a read if its copy has anything of another type. `CART.ADD`, and a `CART.WRITE` of only adds, ask for the check. HTTP has no types, and is as it was.
+The home holds an add back for a read if its copy has anything of another type. `CART.ADD`, and a `CART.WRITE` of only adds, ask for the check. A merge is refused if its read of the shopper's key is not degraded and shows another type. Other writes over HTTP are as they were.
 
 ## Cost
 

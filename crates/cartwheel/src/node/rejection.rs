@@ -32,7 +32,8 @@ pub struct OwnAddresses {
     pub advertised: Option<SocketAddr>,
 }
 
-/// Whether an open port is silent, but has not been so for long enough to tell.
+/// Whether an open port is silent, but has not been so for long enough to tell, while the machine's nodes could confirm
+/// writes among themselves.
 #[derive(Clone, Default)]
 pub struct Suspicion(Arc<AtomicBool>);
 
@@ -50,6 +51,7 @@ pub async fn watch(handle: Handle, seeds: Vec<Endpoint>, own: OwnAddresses, susp
         let Ok(suspects) = handle.with_node(|node, _| suspects_if_alone(node)).await else {
             return;
         };
+        let has_company = (suspects.iter()).any(|it| matches!(it.seeds, SuspectSeeds::AtOtherIps));
         // Link shaping drops messages and leaves the ports open.
         let is_cut_on_purpose = handle.peers().links().iter().any(|link| link.cut);
         listener = match suspects.filter(|_| !is_cut_on_purpose) {
@@ -63,7 +65,8 @@ pub async fn watch(handle: Handle, seeds: Vec<Endpoint>, own: OwnAddresses, susp
             0
         };
         handle.show_rejected(silent_checks >= CHECKS_TO_CONCLUDE);
-        (suspicion.0).store((1..CHECKS_TO_CONCLUDE).contains(&silent_checks), SeqCst);
+        let is_undecided = (1..CHECKS_TO_CONCLUDE).contains(&silent_checks);
+        suspicion.0.store(is_undecided && has_company, SeqCst);
         if let Some(peer) = listener.filter(|_| silent_checks == CHECKS_TO_CONCLUDE) {
             tracing::error!(%peer, "not ready: {}", cartwheel_runtime::REJECTED);
         }

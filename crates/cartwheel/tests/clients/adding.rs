@@ -92,6 +92,7 @@ fn no_add_or_merge_changes_the_type_of_a_key() -> Result<()> {
             "HINCRBY _ mug 1",
             "CART.ADD _ mug 1",
             "CART.WRITE _ ADD mug 1",
+            "CART.MERGE _ guest",
         ] {
             let reply = redis.say(&command.replace('_', key))?;
             assert!(reply.starts_with("-WRONGTYPE"), "{command}: {reply}");
