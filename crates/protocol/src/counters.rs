@@ -188,6 +188,8 @@ counters! {
     covered_reads,
     /// Reads that counted a previous owner's vote, since its successor was still moving in
     reads_with_caretakers,
+    /// Minutes by which idempotency keys were kept longer, since a member had long been away
+    receipt_ageing_put_off,
     /// Times that late replies slowed the background work
     pace_cuts,
     /// Changes to the member list

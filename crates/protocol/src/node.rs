@@ -178,7 +178,16 @@ impl Node {
 
             self.gossip.beat(local);
             self.backfills.beat(local.now);
-            local.store.age_receipts(local.now);
+            local.store.age_receipts(local.now, || {
+                let is_missed = |it: &NodeId| {
+                    *it != local.me
+                        && local.real_now - local.contacts.last_heard(*it).max(self.started)
+                            >= crate::timing::retries::LONG_ABSENCE
+                };
+                let misses_one = local.view.present().iter().any(is_missed);
+                local.counters.receipt_ageing_put_off += u64::from(misses_one);
+                misses_one
+            });
             local.store.turn_old_records(local.now);
             self.serve.beat(&mut local.turn());
             leases::beat(local);

@@ -336,6 +336,9 @@ pub(crate) mod retries {
     pub const RECORD_LIFE: Duration = Duration::from_mins(190);
     /// The running time is stored in steps of this.
     pub const AGEING_STEP: Duration = Duration::from_mins(1);
+    /// While some member has been unheard for the first of these, a step takes the second. It may have the other attempt of a retry.
+    pub const LONG_ABSENCE: Duration = Duration::from_mins(30);
+    pub const SLOW_AGEING_STEP: Duration = Duration::from_mins(16);
 
     const _: () = assert!(is_rising(&[
         RETRY_WINDOW

@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use super::{Store, StoreUnavailable, layout, read_all};
 use crate::Time;
 use crate::idempotency::{self, IdempotencyId, MAX_IN_CONTEXT, Receipt, Receipts};
-use crate::timing::retries::{AGEING_STEP, RECORD_LIFE};
+use crate::timing::retries::{AGEING_STEP, RECORD_LIFE, SLOW_AGEING_STEP};
 
 /// Attempts remembered under one idempotency key. A later one is still made an alias of these.
 const MAX_ATTEMPTS: usize = 64;
@@ -35,6 +35,8 @@ pub(super) struct DiskAge {
     steps: u32,
     /// `None` until the first beat after the disk is opened.
     step_began: Option<Time>,
+    /// How often the end of this step has been put off.
+    put_off: u32,
 }
 
 impl DiskAge {
@@ -256,10 +258,17 @@ impl Store {
         Ok(sound)
     }
 
-    pub fn age_receipts(&mut self, now: Time) {
-        if now - *self.age.step_began.get_or_insert(now) < AGEING_STEP {
+    /// `misses_a_member` is asked once for each [`AGEING_STEP`]. A full disk keeps nothing longer for that.
+    pub fn age_receipts(&mut self, now: Time, misses_a_member: impl FnOnce() -> bool) {
+        let has_run = now - *self.age.step_began.get_or_insert(now);
+        if has_run < AGEING_STEP * (1 + self.age.put_off) {
             return;
         }
+        if has_run < SLOW_AGEING_STEP && !self.is_full() && misses_a_member() {
+            self.age.put_off += 1;
+            return;
+        }
+        self.age.put_off = 0;
         self.age.steps = self.age.steps.saturating_add(1);
         self.age.step_began = Some(now);
         if self.age.steps.is_multiple_of(STEPS_PER_GENERATION) {

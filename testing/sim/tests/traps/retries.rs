@@ -466,3 +466,33 @@ fn a_retry_after_a_partition_has_healed_finds_a_first_attempt_that_one_owner_kno
     cluster.finish();
     assert_eq!(cluster.shows(b, &key), "1 mug");
 }
+
+#[test]
+fn an_attempt_that_turns_up_after_a_night_brings_no_bought_item_back() {
+    let shape = Shape {
+        nodes_per_dc: 1,
+        partitions: 1,
+        ..Shape::default()
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    cluster.isolate(&[2]);
+    let first = cluster.begin(
+        2,
+        &key,
+        cartwheel_checker::Write {
+            w: 1,
+            ..add_once("mug")
+        },
+    );
+    cluster.wait(first);
+    assert!(cluster.stored(2, &key).has_line(b"mug"));
+    cluster.crash(2);
+    cluster.save(0, &key, add_once("mug"));
+    let seen = cluster.read(0, &key);
+    cluster.save(0, &key, remove(seen, "mug"));
+    cluster.run_for(seconds(7 * 3600));
+    cluster.heal();
+    cluster.settle();
+    assert_eq!(cluster.shows(0, &key), "nothing");
+    cluster.finish();
+}

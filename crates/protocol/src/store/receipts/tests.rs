@@ -104,7 +104,7 @@ fn a_row_travels_without_the_values_that_have_aged_out() {
     keep(&mut source, &delta(&attempt(0, 0, 0)));
     for step in 0..=2 * STEPS_PER_GENERATION {
         disk.sync(&mut source, 0);
-        source.age_receipts(Time::default() + AGEING_STEP * step);
+        source.age_receipts(Time::default() + AGEING_STEP * step, || false);
     }
     keep(&mut source, &delta(&attempt(0, 1, 1)));
     disk.sync(&mut source, 0);
