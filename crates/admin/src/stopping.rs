@@ -204,7 +204,18 @@ fn judge(
             (members.get(*id)).is_some_and(|it| ring.datacenters().role_of(&it.dc) == Role::Counted)
         };
         let has_sole_owner = ring.datacenters().terms().replicas == 1 && voters.iter().any(counts);
-        caretakers.retain(|it| does(it, |it| &it.takes_care_of, partition));
+        // A read counts a caretaker only together with its successor.
+        let dc_of = |id: &NodeId| members.get(*id).map(|it| &it.dc);
+        caretakers.retain(|it| {
+            does(it, |it| &it.takes_care_of, partition)
+                && (owners.iter()).all(|owner| {
+                    dc_of(owner) != dc_of(it)
+                        || staying(owner).is_some()
+                        || replies
+                            .get(owner)
+                            .is_some_and(|it| it.votes.binary_search(&partition.0).is_ok())
+                })
+        });
         if voters.len() + caretakers.len() < r.max(2) && !has_sole_owner && !is_covered {
             unreadable += 1;
             missed.extend(idle);
@@ -348,6 +359,7 @@ mod tests {
                 std::mem::take(&mut cluster.duties(newcomer).votes);
         }
         assert!(cluster.ask("a1").can_stop && cluster.ask("c0").can_stop);
+        assert!(cluster.ask("a0").can_stop && !cluster.ask("a0,b0").can_stop);
         let answer = cluster.ask("a1,b2");
         assert!(!answer.can_stop && !answer.is_final);
     }

@@ -41,6 +41,12 @@ impl FoundingNote {
         })
     }
 
+    /// Whether the cluster has surely been founded before.
+    pub fn is_written(cluster_path: &Path, cluster: &ClusterFile) -> bool {
+        std::fs::read_to_string(cluster_path.with_added_extension("founded"))
+            .is_ok_and(|text| text.contains(&cluster.id))
+    }
+
     /// This waits for the device.
     pub(crate) fn write(mut self) -> io::Result<()> {
         self.file

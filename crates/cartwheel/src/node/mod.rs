@@ -107,6 +107,7 @@ pub fn run(args: Args) -> Result<()> {
             ..args.settings(&cluster, me.clone())
         },
         seeds: seeds.clone(),
+        was_founded_before: FoundingNote::is_written(&args.cluster, &cluster),
         quorum_note: QuorumNote::beside(&args.cluster, cluster.identity()),
         founding_note: FoundingNote::if_unwritten(&args.cluster, &cluster),
         sockets,

@@ -102,6 +102,21 @@ fn a_new_cluster_has_the_newest_level() -> Result<()> {
 }
 
 #[test]
+fn a_wiped_node_that_founds_its_cluster_again_finishes_no_upgrade() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        datacenters: vec!["east".into()],
+        ..spec(1)
+    })?;
+    let newest = level(&cluster, "east-1")?;
+    cluster.kill("east-1")?;
+    cluster.wipe("east-1")?;
+    cluster.restart("east-1")?;
+    cluster.settle()?;
+    assert_eq!(level(&cluster, "east-1")?, newest - 1.0);
+    Ok(())
+}
+
+#[test]
 fn a_cluster_under_load_rolls_forward_and_back_and_forward_for_good() -> Result<()> {
     let mut fleet = Fleet::on_the_old_build()?;
     let old_level = level(&fleet.cluster, "east-1")?;

@@ -264,7 +264,8 @@ impl Readers {
         if self.terms != local.view.datacenters().terms()
             || has_news && *self.reading.subject().0 != local.owners_of(&self.convoy.route.key)
             || self.ousted != local.view.ousted()
-                && self.owners != mark_of_owners(local, &self.convoy.route.key)
+                && (self.owners != mark_of_owners(local, &self.convoy.route.key)
+                    || self.reading.has_heard_a_caretaker())
         {
             self.arrive(local, convoys);
             self.ask_instead(local, convoys, self.convoy.route.clone());

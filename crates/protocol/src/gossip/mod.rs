@@ -408,7 +408,7 @@ impl Gossip {
                 reconciliation::answer_records(local, reply_to, records, wanted);
             }
             GossipMessage::Ready(list) => {
-                if let Some(record) = self.steps.hear(&local.view, from, list) {
+                if let Some(record) = self.steps.hear(&local.view, from, list, local.now) {
                     self.announce_to_all(local, record);
                 }
             }

@@ -3,7 +3,7 @@
 //! While a change can go on, each member that is ready says so once a second, under its member list, to one **teller** in each data
 //! center. A teller that has heard enough under its own list announces the next step. Several may, since they announce the same.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cartwheel_ring::{Change, Member, NodeId, Role, Step, Verb};
@@ -98,8 +98,8 @@ pub(crate) fn draft_change(
 #[derive(Default)]
 pub(crate) struct Steps {
     next_word: Time,
-    /// The members that have said that they are ready, and under which list.
-    ready: (Digest, BTreeSet<NodeId>),
+    /// The members that have said that they are ready, under which list, and when they last did.
+    ready: (Digest, BTreeMap<NodeId, Time>),
 }
 
 impl Steps {
@@ -126,13 +126,19 @@ impl Steps {
     }
 
     /// Gives the record to announce, once there is one.
-    pub fn hear(&mut self, view: &View, from: NodeId, list: Digest) -> Option<Member> {
+    pub fn hear(&mut self, view: &View, from: NodeId, list: Digest, now: Time) -> Option<Member> {
         if self.ready.0 != view.digest() {
-            self.ready = (view.digest(), BTreeSet::new());
+            self.ready = (view.digest(), BTreeMap::new());
         }
         let (members, datacenters, ready) = (view.members(), view.datacenters(), &mut self.ready.1);
-        let is_news = list == view.digest() && view.is_present(from) && ready.insert(from);
-        if !is_news || !datacenters.are_enough(members, |it| ready.contains(&it)) {
+        // One that has stopped saying so may have restarted on an older disk.
+        let is_fresh = |said: Time| now - said < 3 * INTERVAL;
+        let is_news = list == view.digest()
+            && view.is_present(from)
+            && !ready.insert(from, now).is_some_and(is_fresh);
+        if !is_news
+            || !datacenters.are_enough(members, |it| ready.get(&it).copied().is_some_and(is_fresh))
+        {
             return None;
         }
         let change = datacenters.next_step(members)?;

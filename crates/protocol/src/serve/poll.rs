@@ -185,9 +185,10 @@ impl Poll {
 
     /// The [caretakers](crate::readiness::Caretaking) whose word counts as a vote, since nobody who may have their seats has cast one.
     pub fn caretakers(&self, turn: &Turn) -> impl Iterator<Item = NodeId> {
-        let has_no_vote = |node: NodeId| match self.has_replied(node) {
-            true => self.readiness(node) < Readiness::Quorum,
-            false => turn.peers.standing(node, Duty::Reading) == Standing::Silent,
+        // A silent successor will not do, since it may be a holder of short writes that the caretaker lacks.
+        let has_no_vote = |node: NodeId| {
+            self.voice(node)
+                .is_some_and(|it| it.answered.is_some() && it.readiness < Readiness::Quorum)
         };
         let counts = move |voice: &&Voice| match voice.tenure {
             // One that has been removed is relieved by nobody.
@@ -198,6 +199,10 @@ impl Poll {
             _ => false,
         };
         self.voices.iter().filter(counts).map(|it| it.node)
+    }
+
+    pub fn has_heard_a_caretaker(&self) -> bool {
+        (self.voices.iter()).any(|it| matches!(it.tenure, Some(Tenure::Caretaker(_))))
     }
 
     /// The owners that have said that they are still moving in.

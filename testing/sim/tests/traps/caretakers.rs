@@ -182,3 +182,52 @@ fn a_cart_expires_while_two_of_its_owners_move_in() {
     cluster.release();
     cluster.finish();
 }
+
+#[test]
+fn caretakers_make_no_quorum_without_their_successors() {
+    let (mut cluster, keys) = stocked(Shape::default());
+    let joiners = join_slowly(&mut cluster, &[0, 1, 2]);
+    let key = key_of_all(&cluster, &keys, &joiners);
+    cluster.save(A, &key, add("pen", 1));
+    joiners.iter().for_each(|it| cluster.kill(*it));
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.shows(A, &key), "1 mug (degraded)");
+    cluster.finish();
+}
+
+/// One caretaker has answered, and the other's answer is held up while the first is replaced.
+#[test]
+fn a_read_asks_again_if_a_caretaker_may_have_been_replaced() {
+    let (mut cluster, keys) = stocked(Shape::default());
+    let joiners = join_slowly(&mut cluster, &[1, 2]);
+    let key = key_of_all(&cluster, &keys, &joiners);
+    let caretakers = Vec::from_iter(cluster.hosts().filter(|it| takes_care(&cluster, *it, &key)));
+    let (slow, late) = (joiners.clone(), caretakers[1]);
+    cluster.hold(move |it| {
+        (it.is(Kind::Compare) && slow.contains(&it.from))
+            || (it.is(Kind::Answer) && it.from == late)
+    });
+    let read = cluster.submit(
+        A,
+        &key,
+        Request::Read(Read {
+            r: 3,
+            strict: true,
+            ..Read::default()
+        }),
+    );
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.says(read), "waiting");
+    cluster.crash(caretakers[0]);
+    cluster.replace(caretakers[0]);
+    cluster.run_for(seconds(6));
+    for item in cluster
+        .take_held()
+        .into_iter()
+        .filter(|it| it.is(Kind::Answer))
+    {
+        cluster.deliver(item);
+    }
+    cluster.run_for(millis(200));
+    assert_ne!(cluster.says(read), "1 mug");
+}

@@ -354,6 +354,32 @@ fn the_last_owner_catches_up_before_the_second_is_retired() {
 }
 
 #[test]
+fn a_node_that_restarts_on_an_old_disk_is_ready_no_longer() {
+    let (mut cluster, key) = (founded(2, Shape::default(), 0), cart("ada"));
+    let stayer = cluster.owners(&key)[0];
+    let laggard = *running_in(&cluster, 0)
+        .iter()
+        .rfind(|it| **it != stayer)
+        .unwrap();
+    let old = cluster.snapshot(stayer);
+    cluster.save(A, &key, add("mug", 1));
+    cluster.change_datacenters(Retire, 1, A).unwrap();
+    run_to(&mut cluster, Step::Second);
+    cluster.run_for(seconds(1));
+    cluster.crash(laggard);
+    cluster.run_for(seconds(20));
+    cluster.hold(move |item| item.to == stayer && item.carries_rows());
+    cluster.roll_back(old);
+    cluster.start(stayer);
+    cluster.run_for(seconds(3));
+    assert_eq!(cluster.step_at(stayer), Step::Second);
+    cluster.start(laggard);
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.step_at(laggard), Step::Second);
+    cluster.finish();
+}
+
+#[test]
 fn a_data_center_that_is_down_can_be_retired() {
     for datacenters in [2, 3] {
         let (mut cluster, key) = (founded(datacenters, Shape::default(), 0), cart("ada"));

@@ -377,6 +377,16 @@ fn a_retry_that_reaches_new_owners_before_the_records_do_brings_nothing_back() {
         ("nothing", 0)
     );
     assert_eq!(cluster.counters().get("reads_with_caretakers"), 1);
+    let partition = cluster.layout().partition_of(&key);
+    for host in successors {
+        assert!(
+            cluster
+                .node(host)
+                .unwrap()
+                .voting_partitions()
+                .all(|it| it != partition)
+        );
+    }
 
     cluster.release();
     cluster.run_for(seconds(1));

@@ -455,6 +455,10 @@ impl Reading {
         self.answered.iter().any(|asked| asked.copy.is_some())
     }
 
+    pub fn has_heard_a_caretaker(&self) -> bool {
+        self.poll.has_heard_a_caretaker()
+    }
+
     fn votes(&self, turn: &Turn) -> usize {
         self.poll.voters().count() + self.poll.caretakers(turn).count()
     }
