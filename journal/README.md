@@ -259,6 +259,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Wrong answers
 
+- [A bought item came back after an outage of a night](bug-receipts-age-in-a-long-outage.md) (fixed for up to 40 hours).
 - [An add turned another type into a hash](bug-adds-change-a-keys-type.md) (fixed): a read now decides whenever the home has another type.
 - [Adds were told the sums of other turns](bug-adds-are-told-other-sums.md) (fixed): the home takes out the new units, and one tally puts them back.
 - [Two shortcuts let a read pass over a holder](bug-reads-pass-over-a-holder.md) (fixed): both are deleted.

@@ -32,6 +32,14 @@ A new owner must therefore find every caretaker in its data center. A voter's li
 
 A read that needs a caretaker takes a second round trip, and asks up to four more nodes in each data center with a newcomer. A move takes one more local round trip. Writes are degraded while fewer than W owners vote, as before.
 
+## What testing it found
+
+Independent testing by a model, of this change, found three bugs in its first version.
+
+- A caretaker counted while its successor was silent. With all three successors stopped, the caretakers made a quorum that lacked every short write, and `can-stop` allowed that. A caretaker now counts only together with its successor's answer: `caretakers_make_no_quorum_without_their_successors`.
+- `can-stop` counted caretakers whose successors were to stop, though reads would not ask those. It has the same rule now.
+- A read that waited through a cut kept the answer of a caretaker that had been replaced meanwhile. It now begins again: `a_read_asks_again_if_a_caretaker_may_have_been_replaced`.
+
 ## What is left
 
 - A caretaker that restarts is one no more. `can-stop` counts caretakers, so it says no if reads need that one.
@@ -39,4 +47,4 @@ A read that needs a caretaker takes a second round trip, and asks up to four mor
 
 ## Tests that changed
 
-`new_owners_do_not_vote_on_the_word_of_predecessors_that_never_moved_in` and `a_retry_that_reaches_new_owners_before_the_records_do_brings_nothing_back` took a refused read as the sign that no new owner votes. They now demand the right answer, and check for votes apart from that.
+`new_owners_do_not_vote_on_the_word_of_predecessors_that_never_moved_in` and `a_retry_that_reaches_new_owners_before_the_records_do_brings_nothing_back` took a refused read as the sign that no new owner votes. They now demand the right answer, and check for votes apart from that. Three stories that took a read as the sign of a vote now also check that it needed no caretaker, or that nothing has moved.

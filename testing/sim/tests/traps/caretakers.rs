@@ -231,3 +231,25 @@ fn a_read_asks_again_if_a_caretaker_may_have_been_replaced() {
     cluster.run_for(millis(200));
     assert_ne!(cluster.says(read), "1 mug");
 }
+
+mod known_issues {
+    use cartwheel_protocol::{List, Place};
+    use cartwheel_ring::{Partition, Space};
+
+    use super::*;
+
+    #[test]
+    #[should_panic = "the listing is refused"]
+    fn joins_in_two_data_centers_stop_no_listing() {
+        let (mut cluster, _) = stocked(Shape::default());
+        join_slowly(&mut cluster, &[0, 1]);
+        let list = List {
+            space: Space::Cart,
+            from: Place::start_of(Partition(0)),
+            until: Partition(64),
+            limit: 100,
+            strict: true,
+        };
+        assert!(cluster.list(A, list).is_ok(), "the listing is refused");
+    }
+}

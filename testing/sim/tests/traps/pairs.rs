@@ -392,3 +392,23 @@ fn an_owner_that_is_only_very_slow_makes_no_pairs_without_end() {
     assert_eq!(partings.get(), 0);
     cluster.finish_slowly();
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "it never came to that"]
+    fn partners_vote_again_after_one_has_paused_and_the_other_was_wiped() {
+        let key = cart("k");
+        let (mut cluster, [a, b, _]) = paired(&key);
+        cluster.wipe(b);
+        cluster.pause(a);
+        cluster.run_for(millis(2500));
+        cluster.start(b);
+        cluster.run_for(millis(500));
+        cluster.restart(b);
+        cluster.resume(a);
+        cluster.run_for(seconds(5));
+        await_all(&mut cluster, &[a, b], &key, votes);
+    }
+}

@@ -479,6 +479,18 @@ fn a_retry_after_a_partition_has_healed_finds_a_first_attempt_that_one_owner_kno
 
 #[test]
 fn an_attempt_that_turns_up_after_a_night_brings_no_bought_item_back() {
+    attempt_turns_up_after_a_night(&[]);
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic = "1 mug"]
+    fn an_attempt_that_turns_up_after_a_night_of_full_disks_brings_no_bought_item_back() {
+        super::attempt_turns_up_after_a_night(&[0, 1]);
+    }
+}
+
+fn attempt_turns_up_after_a_night(full: &[cartwheel_sim::Host]) {
     let shape = Shape {
         nodes_per_dc: 1,
         partitions: 1,
@@ -500,6 +512,7 @@ fn an_attempt_that_turns_up_after_a_night_brings_no_bought_item_back() {
     cluster.save(0, &key, add_once("mug"));
     let seen = cluster.read(0, &key);
     cluster.save(0, &key, remove(seen, "mug"));
+    full.iter().for_each(|it| cluster.run_short_of_room(*it));
     cluster.run_for(seconds(7 * 3600));
     cluster.heal();
     cluster.settle();
