@@ -356,6 +356,7 @@ impl Attempt {
                     request: self.request(),
                     is_partial: self.terms.items.is_some() && self.are_removals_dated,
                     has_missed_an_owner: self.has_missed_an_owner,
+                    is_on_majority: !self.is_degraded,
                     prolongs: false,
                     unsent: self.terms.outnumbered(&whole, lines, &cart.shown),
                 });

@@ -27,6 +27,7 @@
 //! | A [`stub`] of such a dot | It is to be taken back from that cart, or has been |
 
 mod dates;
+mod doubles;
 mod record;
 mod retries;
 mod shortfall;
@@ -288,6 +289,7 @@ impl<'a> Moves<'a> {
     fn due(&self, source: &[u8], moves: &[&Move], moved: &Row) -> [Row; 2] {
         let live = self.guest.of_kinds(|kind| kind != Kind::Superseded);
         let lines = live.without(&live.of_kinds(Kind::is_contents).without(moved));
+        let lines = lines.without(&self.doubles(moves, moved));
         let graft = |left_out: &Row| {
             let graft = live.with_runs_of(lines.without(left_out)).graft(source);
             graft.without(&graft.dead())

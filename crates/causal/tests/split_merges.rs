@@ -33,6 +33,8 @@ struct World {
     /// The guest's writes alone, as if there had been no merge.
     unmerged: Row,
     logins: u64,
+    /// The side whose merges are not degraded.
+    large_side: Option<usize>,
 }
 
 impl Side {
@@ -112,7 +114,7 @@ impl World {
             attempt.is_degraded,
             attempt.are_removals_dated,
             attempt.terms,
-        ) = (true, true, terms);
+        ) = (self.large_side != Some(side), true, terms);
         let side = &mut self.sides[side];
         loop {
             match attempt.next_into(cart, &side.guest, &Row::default(), Timestamp(self.logins)) {
@@ -880,6 +882,37 @@ fn a_merge_with_max_is_corrected_to_the_larger_quantity() {
         );
         let larger = own.max(quantities_by_side[1 - removed]);
         assert_eq!(quantities(&mut world)[0], larger.into(), "{own} {removed}");
+    }
+}
+
+#[test]
+fn a_line_that_was_bought_on_the_large_side_does_not_come_back_as_its_twin() {
+    for (side, is_bought) in [0, 1].into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut world = World {
+            large_side: Some(side),
+            ..World::default()
+        };
+        let twins = world.write_twice([0, 1], add("mug", 1));
+        [0, 1].into_iter().for_each(|side| world.merge(side, ADA));
+        if is_bought {
+            let ada = &mut world.sides[side].shoppers[ADA];
+            *ada = ada.seen();
+        }
+        world.heal();
+        world.sides[0].store(&twins);
+        assert_eq!(quantities(&mut world)[0], u64::from(!is_bought));
+    }
+}
+
+#[test]
+fn a_line_that_was_saved_for_later_and_moved_back_counts_once_at_a_split_login() {
+    for mugs in [add("mug", 2), set("mug", 2)] {
+        let mut world = World::with_guest(&[mugs]);
+        world.merge(0, BOB);
+        let back = world.sides[0].shoppers[BOB].graft(&[BOB as u8]);
+        world.sides[0].store(&back);
+        [0, 1].into_iter().for_each(|side| world.merge(side, ADA));
+        assert_eq!(quantities(&mut world)[0], 2);
     }
 }
 

@@ -75,17 +75,9 @@ pub async fn take_cart(
     let (found, token) = take(store, &reservation, read, w, &request)
         .await
         .map_err(Problem::of_repeatable)?;
-    let ids = oldest_writes(&found.decoded)
-        .into_iter()
-        .filter_map(|(field, (_, dot))| {
-            Some((
-                str::from_utf8(field).ok()?,
-                line_id(&key, found.decoded.origin_of(dot)),
-            ))
-        });
     Ok(Json(Taken {
         cart: Cart::new(store, &key, &found),
-        ids: ids.collect(),
+        ids: ids(&key, &found.decoded),
         token,
     })
     .into_response())
@@ -189,6 +181,16 @@ fn removal(key: Key, found: &Found, request: &[u8; 16]) -> (Row, Write) {
     (lines, write)
 }
 
+fn ids<'a>(key: &Key, lines: &'a Row) -> BTreeMap<&'a str, String> {
+    let named = |(field, (_, dot))| {
+        Some((
+            str::from_utf8(field).ok()?,
+            line_id(key, lines.origin_of(dot)),
+        ))
+    };
+    oldest_writes(lines).into_iter().filter_map(named).collect()
+}
+
 /// A line is known by its oldest write, which later adds do not change.
 fn line_id(key: &Key, oldest: Dot) -> String {
     format!(
@@ -202,4 +204,27 @@ fn short_hash(parts: [&[u8]; 2]) -> [u8; 16] {
         .as_bytes()
         .first_chunk()
         .expect("a hash is longer")
+}
+
+#[cfg(test)]
+mod known_issues {
+    use cartwheel_causal::Lane;
+    use cartwheel_ring::Space;
+
+    use super::*;
+
+    #[test]
+    #[should_panic = "one mug is sold under two ids"]
+    fn checkouts_that_share_only_a_later_add_get_one_id() {
+        let [older, shared] = [1, 2].map(|actor| {
+            let lane = Lane(actor << 20);
+            Row::live(b"mug", Dot { lane, counter: 0 }.span())
+        });
+        let (key, both) = (Key::new(Space::Cart, b"ada").unwrap(), older.merge(&shared));
+        assert_eq!(
+            ids(&key, &both),
+            ids(&key, &shared),
+            "one mug is sold under two ids"
+        );
+    }
 }

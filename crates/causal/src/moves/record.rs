@@ -36,6 +36,8 @@ pub(crate) struct Notes {
     pub is_partial: bool,
     /// It has missed an owner of the guest's cart, and so perhaps the correction of a merge into that.
     pub has_missed_an_owner: bool,
+    /// It was not degraded.
+    pub is_on_majority: bool,
     /// It moves nothing, and only [keeps the others open](Moves::prolonging).
     pub prolongs: bool,
     /// The units of its graft that `max` left unsent, as dead.
@@ -150,7 +152,12 @@ impl Move {
 
 impl Notes {
     fn encode(&self, out: &mut Vec<u8>) {
-        let flags = [self.is_partial, self.has_missed_an_owner, self.prolongs];
+        let flags = [
+            self.is_partial,
+            self.has_missed_an_owner,
+            self.prolongs,
+            self.is_on_majority,
+        ];
         out.extend(self.request.to_le_bytes());
         out.push((0..).zip(flags).map(|(bit, it)| u8::from(it) << bit).sum());
         out.extend(self.unsent.encode());
@@ -159,12 +166,13 @@ impl Notes {
     fn decode(bytes: &[u8]) -> Option<Self> {
         let (request, rest) = bytes.split_first_chunk()?;
         let (flags, unsent) = rest.split_first()?;
-        let [is_partial, has_missed_an_owner, prolongs] =
-            [0, 1, 2].map(|bit| flags >> bit & 1 == 1);
+        let [is_partial, has_missed_an_owner, prolongs, is_on_majority] =
+            [0, 1, 2, 3].map(|bit| flags >> bit & 1 == 1);
         Some(Self {
             request: u64::from_le_bytes(*request),
             is_partial,
             has_missed_an_owner,
+            is_on_majority,
             prolongs,
             unsent: Row::decode(unsent).ok()?,
         })
