@@ -179,6 +179,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Saved data is lost, or a node is stuck
 
+- [A unit that a removal could not see loses its line's details](bug-unseen-unit-loses-its-details.md) (open): a replica cannot tell it from a new line.
 - [A retried checkout left a line in no order and no cart](bug-retried-checkout-loses-a-line.md) (fixed): what only some attempts took is put back.
 - [Tidying a guest's cart took the shopper's line](bug-tidying-takes-a-line.md) (fixed, but for the start of a cut): a removal that may not meet the merge now saves its time.
 - [Clearing a guest took a nameless item from the shopper](bug-clear-takes-a-nameless-line.md) (fixed): the empty name was taken for an object's.
@@ -260,6 +261,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 ### Wrong answers
 
 - [A bought item came back after an outage of a night](bug-receipts-age-in-a-long-outage.md) (fixed for up to 40 hours).
+- [Two checkouts can get one line under two ids](bug-one-line-has-two-ids.md) (open): one id for a line cannot show every overlap.
+- [A line that two sides had merged came back, or counted twice](bug-bought-line-comes-back.md) (fixed): a correction now knows which copy is the double.
 - [An add turned another type into a hash](bug-adds-change-a-keys-type.md) (fixed): a read now decides whenever the home has another type.
 - [Adds were told the sums of other turns](bug-adds-are-told-other-sums.md) (fixed): the home takes out the new units, and one tally puts them back.
 - [Two shortcuts let a read pass over a holder](bug-reads-pass-over-a-holder.md) (fixed): both are deleted.

@@ -15,7 +15,7 @@ The receipt was out of the retry's sight.
 A move records its request. If two attempts have moved different lines, the sweep ends those that were written over 20 ms after the first, and puts them back under new dots. The usual correction then takes them from the shopper.
 
 To return whatever only one attempt moved, as [checkouts do](bug-retried-checkout-loses-a-line.md), would be wrong here. A line that the guest added before the login would go back to a cart that nobody reads.
-So clocks decide, but only which cart has the line. It stays the shopper's if it was lowered, or if the guest's cart was emptied or that line edited meanwhile.
+So clocks decide, but only which cart has the line. It stays the shopper's if it was lowered, or if the guest's cart was emptied or that line removed meanwhile.
 
 ## Cost
 

@@ -23,11 +23,13 @@ A removal that did not meet the merge counted as earlier. [Without clocks no sto
 
 ## Fix
 
-A write that removes or replaces a line, and leaves others, saves its time if its W is no majority, if an owner is late, or if it turns out degraded (`causal/src/moves/dates.rs`).
+A write that removes a line, and leaves others, saves its time if its W is no majority, if an owner is late, or if it turns out degraded (`causal/src/moves/dates.rs`).
 A correction leaves alone each line whose date is not before the merge. A date is a dead run as long as the time, in one of 16 lanes that is chosen by the line's name. Dates are written from level 12 on.
 
 A clock can so only keep a line that was taken before. One that is fast keeps a removed line, and one that is slow loses what was always lost.
 There is no margin, since the merge's time is taken two writes before its answer. A home first took dates for other homes' writes when it recounted an add, which a story of turns caught.
+
+New quantities had dates too at first. That was wrong: a guest who set 2 mugs to 3 between two attempts at her login got 5 (`a_quantity_that_is_set_between_the_logins_on_two_sides_replaces_the_old`).
 
 ## What remains
 
@@ -35,7 +37,7 @@ A removal on the large side has no date until its node finds the owner late. So 
 
 ## Cost
 
-About 8 bytes for each lane in use, so at most some 130, for good, in the row and the contexts of a cart that was so edited. A degraded write may take one more local round. A later edit of a line that shares a lane keeps a removed line with the shopper.
+About 8 bytes for each lane in use, so at most some 130, for good, in the row and the contexts of a cart that was so edited. A degraded write may take one more local round. A later removal of a line that shares a lane keeps a removed line with the shopper.
 
 ## Tests
 

@@ -1,4 +1,4 @@
-//! When a line was last removed or replaced by a write that may not have met a merge.
+//! When a line was last removed by a write that may not have met a merge.
 //!
 //! A write and a merge that are each on a majority meet, and the later write is [spared](super::Moves::sparing). Any other saves its **date**.
 //! A correction follows it only if that is before the merge. A date is a dead run as long as the time, so the latest wins.
@@ -22,31 +22,25 @@ impl Lane {
 }
 
 impl Plan {
-    /// The dates of this write. An emptying needs none, since it has its shadows.
+    /// The dates of this write. An emptying needs none, since it has its shadows. Nor does a new quantity, which the next merge brings.
     pub fn dates(&self, context: &Context, now: Timestamp) -> Row {
         if self.empties(context) {
             return Row::default();
         }
-        let is_ended = |field: &&[u8]| {
-            is_item(item_detailed_by(field).unwrap_or(field))
-                && self.effect(field).is_some_and(|it| it.replaces)
-                && context.has_field(field)
-        };
-        Row::killing(
-            self.fields()
-                .map(|it| &it[..])
-                .filter(is_ended)
-                .map(|field| Span {
-                    lane: lane_of(field),
-                    start: 0,
-                    end: now.0.clamp(1, Span::LIMIT),
-                }),
-        )
+        let is_line = |field: &[u8]| is_item(item_detailed_by(field).unwrap_or(field));
+        let removed = self
+            .removed_fields()
+            .filter(|it| is_line(it) && context.has_field(it));
+        Row::killing(removed.map(|field| Span {
+            lane: lane_of(field),
+            start: 0,
+            end: now.0.clamp(1, Span::LIMIT),
+        }))
     }
 }
 
 impl Row {
-    /// Tells of a field whether it may have been removed or replaced since `time`. A write repeats ends as a burial together with their dates.
+    /// Tells of a field whether it may have been removed since `time`. A write repeats ends as a burial together with their dates.
     pub(super) fn edited_since(&self, time: Timestamp) -> impl Fn(&[u8]) -> bool {
         let buried = self.burials.dots();
         move |field| {

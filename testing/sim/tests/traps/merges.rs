@@ -586,6 +586,17 @@ fn clearing_a_guest_whose_item_has_no_name_takes_nothing_from_the_shopper() {
     assert_eq!(in_the_end(&mut cluster), "2 , 1 pen");
 }
 
+#[test]
+fn a_quantity_that_is_set_between_the_logins_on_two_sides_replaces_the_old() {
+    let (mut cluster, [a, _, c]) = guest_and_a_cut();
+    cluster.run_for(seconds(10));
+    merge(&mut cluster, c);
+    let three_mugs = Change::assigning_number(b"mug"[..].into(), 3);
+    edit_guest(&mut cluster, a, three_mugs);
+    log_in(&mut cluster, a);
+    assert_eq!(in_the_end(&mut cluster), "1 hat, 3 mug");
+}
+
 mod known_issues {
     use super::*;
 
