@@ -134,7 +134,6 @@ pub(super) struct Readers {
     ousted: u32,
     /// The member list under which its owners were last checked.
     members: crate::store::Digest,
-    owners: u64,
     /// Once these change, no owner votes under them.
     terms: cartwheel_ring::Terms,
     untaken: Vec<Untaken>,
@@ -199,7 +198,6 @@ impl Readers {
         let clearance = (read.evidence == Evidence::Sweep)
             .then(|| local.clearance(&local.owners_of(&read.key)));
         Self {
-            owners: mark_of_owners(local, &read.key),
             convoy,
             reading: Reading::new(&mut local.turn(), id, read, known_dead, clearance),
             ousted: local.view.ousted(),
@@ -225,7 +223,6 @@ impl Readers {
             max_bytes: reading.read.max_bytes,
         };
         Self {
-            owners: mark_of_owners(local, &reading.read.key),
             convoy: convoys.take_alone(local.now, basis.question.clone(), reader),
             reading,
             ousted: local.view.ousted(),
@@ -263,9 +260,7 @@ impl Readers {
             && std::mem::replace(&mut self.members, local.view.digest()) != self.members;
         if self.terms != local.view.datacenters().terms()
             || has_news && *self.reading.subject().0 != local.owners_of(&self.convoy.route.key)
-            || self.ousted != local.view.ousted()
-                && (self.owners != mark_of_owners(local, &self.convoy.route.key)
-                    || self.reading.has_heard_a_caretaker())
+            || self.ousted != local.view.ousted() && self.reading.has_heard_a_caretaker()
         {
             self.arrive(local, convoys);
             self.ask_instead(local, convoys, self.convoy.route.clone());
@@ -389,11 +384,6 @@ impl Readers {
             convoys.join(local.now, question.clone(), reader, 0);
         }
     }
-}
-
-/// A hash of the processes that own the key.
-fn mark_of_owners(local: &Local, key: &Key) -> u64 {
-    local.view.mark_of(&local.owners_of(key))
 }
 
 /// Answers the readers of one convoy. One whose token the answer lacks reads again, by itself.
