@@ -409,6 +409,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [With a certificate for a host name, no command outlived its node](bug-certificate-by-name-stops-failover.md) (fixed): another member may now show a certificate for that name.
 - [A restore failed on an empty volume](bug-restore-onto-a-volume.md) (fixed): it now fills a directory that exists from within.
 - [TLS and config files with a byte-order mark were refused](bug-tls-files-as-saved.md) (fixed): they are now decoded like the other files.
+- [A read failed beside its own connection's write to a large cart](bug-read-fails-beside-a-large-write.md) (fixed).
+- [Two examples failed in a rolling restart](bug-examples-fail-in-a-rolling-restart.md) (fixed).
 
 ### Bounds
 

@@ -11,9 +11,11 @@ from pathlib import Path
 from string import Template
 from urllib.parse import parse_qsl
 
+from redis.backoff import ConstantBackoff
 from redis.cluster import RedisCluster
 from redis.connection import Connection
 from redis.exceptions import RedisClusterException, RedisError
+from redis.retry import Retry
 
 CART = "shop:alice"
 WISHES = "shop:alice:wishes"
@@ -107,7 +109,15 @@ class Front(BaseHTTPRequestHandler):
 if __name__ == "__main__":
     fronts = (word.split("=") for word in sys.argv[2:])
     stores = {
-        dc: RedisCluster.from_url(f"redis://{address}", decode_responses=True, redis_connect_func=accept_stale_reads)
+        dc: RedisCluster.from_url(
+            f"redis://{address}",
+            decode_responses=True,
+            redis_connect_func=accept_stale_reads,
+            # By default it fetches the map only at every fifth MOVED, and so would not know that a node is back.
+            reinitialize_steps=1,
+            # By default its pauses grow to a second, and outlast a stopped node's place in the map.
+            retry=Retry(ConstantBackoff(0.1), 30),
+        )
         for dc, address in fronts
     }
     host, port = sys.argv[1].rsplit(":", 1)

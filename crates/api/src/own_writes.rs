@@ -321,7 +321,8 @@ impl Memory {
         let is_enough = !found.degraded && demands.trusts_a_quorum;
         match self.keys.get_mut(key).map(|own| own.beyond(is_enough)) {
             Some(own) if found.decoded.covers(&own.row) => {}
-            Some(own) if own.is_only_dots => found.degraded = true,
+            // A quorum lacks a write that is on a quorum only if that was saved after the read began.
+            Some(own) if own.is_only_dots => found.degraded = !is_enough || own.is_degraded,
             Some(own) => {
                 let row = found.decoded.merge(&own.row);
                 // Only the owners can say what has expired, and they lack a part of it.
@@ -439,6 +440,21 @@ mod tests {
             };
             memory.complete(&key(0), &mut found, &Demands::of(&Read::of(key(0))));
             assert_eq!(found.degraded, lacks_it);
+        }
+    }
+
+    #[test]
+    fn a_quorums_read_is_not_doubted_for_a_large_write_that_was_saved_meanwhile() {
+        for (is_on_quorum, was_degraded) in [(true, false), (true, true), (false, false)] {
+            let mut memory = Memory::default();
+            memory.keys.entry(key(0)).or_default().is_only_dots = true;
+            add(&mut memory, 0, is_on_quorum);
+            let mut found = Found {
+                degraded: was_degraded,
+                ..degraded_read()
+            };
+            memory.complete(&key(0), &mut found, &Demands::of(&Read::of(key(0))));
+            assert_eq!(found.degraded, was_degraded || !is_on_quorum);
         }
     }
 

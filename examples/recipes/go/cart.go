@@ -17,26 +17,38 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-// add adds once, however often it is sent. It returns the line's quantity, or 0 if no owner could say.
-func add(ctx context.Context, store *redis.ClusterClient, cart, item string, quantity any) (int64, error) {
-	key := uuid.NewString()
-	// Well within the two minutes that a key is remembered.
+// repeat sends a command until its outcome is known, so that it outlasts a node that stops. Twice must do no harm.
+func repeat(ctx context.Context, store *redis.ClusterClient, send func(context.Context) error) error {
+	// Well within the two minutes that an idempotency key is remembered.
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	for {
-		total, err := store.Do(ctx, "CART.ADD", cart, item, quantity, "ID", key).Int64()
-		if errors.Is(err, redis.Nil) {
-			return 0, nil
-		}
+		err := send(ctx)
 		var reply redis.Error
-		isFinal := errors.As(err, &reply) && !redis.HasErrorPrefix(err, "UNCONFIRMED")
+		isFinal := errors.As(err, &reply)
+		for _, passing := range []string{"UNCONFIRMED", "UNAVAILABLE", "CLUSTERDOWN"} {
+			isFinal = isFinal && !redis.HasErrorPrefix(err, passing)
+		}
 		if err == nil || isFinal || ctx.Err() != nil {
-			return total, err
+			return err
 		}
 		// Some versions of go-redis would go on trying a dead node for up to a minute.
 		store.ReloadState(ctx)
 		time.Sleep(200 * time.Millisecond)
 	}
+}
+
+// add adds once, however often it is sent. It returns the line's quantity, or 0 if no owner could say.
+func add(ctx context.Context, store *redis.ClusterClient, cart, item string, quantity any) (total int64, err error) {
+	key := uuid.NewString()
+	err = repeat(ctx, store, func(ctx context.Context) error {
+		total, err = store.Do(ctx, "CART.ADD", cart, item, quantity, "ID", key).Int64()
+		return err
+	})
+	if errors.Is(err, redis.Nil) {
+		return 0, nil
+	}
+	return total, err
 }
 
 func main() {
@@ -59,16 +71,20 @@ func main() {
 		case "add":
 			_, err = add(ctx, store, cart, words[2], words[3])
 		case "set":
-			err = store.HSet(ctx, cart, words[2], words[3]).Err()
+			err = repeat(ctx, store, func(ctx context.Context) error { return store.HSet(ctx, cart, words[2], words[3]).Err() })
 		case "remove":
-			err = store.HDel(ctx, cart, words[2]).Err()
+			err = repeat(ctx, store, func(ctx context.Context) error { return store.HDel(ctx, cart, words[2]).Err() })
 		case "clear":
-			err = store.Del(ctx, cart).Err()
+			err = repeat(ctx, store, func(ctx context.Context) error { return store.Del(ctx, cart).Err() })
 		}
 		if err != nil {
 			log.Fatal(err)
 		}
-		items, err := store.HGetAll(ctx, cart).Result()
+		var items map[string]string
+		err = repeat(ctx, store, func(ctx context.Context) error {
+			items, err = store.HGetAll(ctx, cart).Result()
+			return err
+		})
 		if err != nil {
 			log.Fatal(err)
 		}

@@ -9,11 +9,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cartwheel_harness::{Client, Cluster, Spec};
 use serde_json::json;
 
+use crate::redirects::cluster_port;
 use crate::resp::{Redis, frame};
 use crate::security::{Guarded, new_token, wait_until_it_answers};
 use crate::{BINARY, NODE, assert_has, connect, one_node};
@@ -200,6 +202,22 @@ fn lettuce() -> Result<()> {
 #[test]
 fn go_redis() -> Result<()> {
     try_recipe("go", &[])
+}
+
+#[test]
+fn go_redis_goes_on_through_a_restart() -> Result<()> {
+    let mut cluster = one_node(&[])?;
+    let address = cluster.node(NODE).redis_addr.to_string();
+    let mut shopper = Program::start(with_client("go").arg(address))?;
+    shopper.tell("add alice mug 1")?;
+    assert_eq!(shopper.hear()?, "mug=1");
+    cluster.stop(NODE)?;
+    shopper.tell("set alice pen 2")?;
+    // The library's own tries are over by then.
+    thread::sleep(Duration::from_secs(3));
+    cluster.restart(NODE)?;
+    assert_eq!(shopper.hear()?, "mug=1 pen=2");
+    Ok(())
 }
 
 #[test]
@@ -428,4 +446,44 @@ fn two_windows_of_the_storefront_edit_one_cart_across_a_cut() -> Result<()> {
         }
         Ok(())
     })
+}
+
+#[test]
+fn the_storefront_stays_up_in_a_rolling_restart() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
+    let front = format!("east={}", cluster.node("east-2").redis_addr);
+    let mut shop = Program::start(with_client("python").args([
+        "examples/storefront/shop.py",
+        "127.0.0.1:0",
+        &front,
+    ]))?;
+    let mut window = Window::open(&shop.hear()?)?;
+    let owners = cluster.client(NODE).replicas("carts/shop:alice")?;
+    let mut nodes = [NODE, "east-2"];
+    nodes.sort_by_key(|name| owners.iter().all(|(owner, _)| owner != name));
+    let [owner, other] = nodes;
+    // It takes longer than the pause between two redirects for one slot.
+    let mut browse = || -> Result<()> {
+        for _ in 0..15 {
+            assert_eq!(window.client.get(&window.path)?.status, 200);
+            thread::sleep(Duration::from_millis(200));
+        }
+        Ok(())
+    };
+    cluster.stop(owner)?;
+    browse()?;
+    let mut bystander = Redis::connect(cluster_port(&cluster, other))?;
+    bystander.call("PING")?;
+    cluster.restart(owner)?;
+    cluster.settle()?;
+    cluster.wait_for("the return to be announced", |_| {
+        ensure!(bystander.say("HLEN bob")?.starts_with("-MOVED"));
+        Ok(())
+    })?;
+    browse()?;
+    cluster.stop(other)?;
+    browse()
 }
