@@ -121,6 +121,8 @@ impl Kind {
             | Self::AskTime
             | Self::Time
             | Self::Pass
+            | Self::HandOver
+            | Self::HandedOver
             | Self::Again
             | Self::Sift
             | Self::Sifted

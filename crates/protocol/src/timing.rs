@@ -91,6 +91,8 @@ pub(crate) mod serve {
     pub const LONG_ROUND_TRIP: Duration = millis(400);
     /// A write that takes turns keeps to its owner until that has been late for this long. A busy one is often late for less.
     pub const TURNS_PATIENCE: Duration = millis(400);
+    /// By so long after one node has heard of a new keeper, the former one has too, unless it is out of reach.
+    pub const SUCCESSION_LIFE: Duration = millis(30_000);
     /// A witness that stalls for less than this is not left, unless the next is far. Another would add an actor to rows for good.
     pub const WITNESS_PATIENCE: Duration = millis(125);
     /// If all the usual ones are late for this long, any member will do. If none has answered by the second, a write to one node needs none.

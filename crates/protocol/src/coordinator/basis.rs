@@ -24,6 +24,7 @@ pub(super) struct Finished {
 ///
 /// If another has come since the read, nothing is written, and the reply is that of a read which includes it. The key is then
 /// held for a moment: send the write that follows from that reply, with the same `job`. One with no changes only ends the turn.
+/// After [`Unavailable`](crate::Refusal::Unavailable) nothing is written either: read again.
 #[derive(Debug, Clone)]
 pub struct InTurn {
     /// Random.

@@ -10,11 +10,13 @@ use super::basis::{Basis, Finished};
 use super::convoy::{Convoy, Convoys};
 use super::expiring::Expiries;
 use super::size_check::SizeChecks;
+use super::write::compare_rings;
 use super::{Desk, Progress, Unwanted, support};
 use crate::expiry::{self, Verdict};
 use crate::local::Local;
 use crate::message::Id;
-use crate::serve::{Reading, Untaken};
+use crate::serve::{Handover, Reading, Untaken};
+use crate::timing::serve::TURNS_PATIENCE;
 use crate::{Evidence, Found, Read, Refusal, Reply, Ticket, Time};
 
 pub(super) type ReadConvoys = Convoys<Question, Reader>;
@@ -265,6 +267,26 @@ impl Readers {
             self.arrive(local, convoys);
             self.ask_instead(local, convoys, self.convoy.route.clone());
             return Progress::Done;
+        }
+        // The write would otherwise have to come back for another read.
+        if self.convoy.route.is_for_edit {
+            let (partition, (_, began)) = (
+                local.partition_of(&self.convoy.route.key),
+                self.reading.subject(),
+            );
+            match local.turn().seek_handover(partition) {
+                Handover::Awaited(asked) if local.now - began < TURNS_PATIENCE => {
+                    asked.into_iter().for_each(|it| compare_rings(local, it));
+                    wake.by(local.now);
+                    return Progress::UnderWay;
+                }
+                Handover::Done(since) if began < since => {
+                    self.arrive(local, convoys);
+                    self.ask_instead(local, convoys, self.convoy.route.clone());
+                    return Progress::Done;
+                }
+                _ => {}
+            }
         }
         let (owners, began) = self.reading.subject();
         let support = support(local, owners, began);

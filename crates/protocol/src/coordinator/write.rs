@@ -18,7 +18,9 @@ use super::writers::{self, Destination, Writer};
 use super::{Desk, Progress, Unwanted};
 use crate::local::Local;
 use crate::message::Id;
-use crate::serve::{self, Done, Errand, Grant, Holder, Number, Offer, Outcome, Save, Tag, Voter};
+use crate::serve::{
+    self, Done, Errand, Grant, Handover, Holder, Number, Offer, Outcome, Save, Tag, Voter,
+};
 use crate::timing::write::REFUSE_AFTER;
 use crate::{InTurn, Laggards, Refusal, Reply, Saved, Ticket, tally};
 
@@ -118,6 +120,10 @@ impl Writing {
                 (desk.write_convoys).send_again(local.now, route, *since, again);
                 return progress;
             }
+            serve::Reply::NotTheKeeper => {
+                self.errand.turned_back(&mut local.turn(), home, tag);
+                compare_rings(local, home);
+            }
             serve::Reply::Stranded { copies, is_cut_off } => {
                 self.confirmed = self.confirmed.max(copies);
                 self.errand.stranded(home, tag, is_cut_off);
@@ -132,6 +138,9 @@ impl Writing {
     }
 
     pub fn advance(&mut self, local: &mut Local, desk: &mut Desk) -> Progress {
+        if let Some(progress) = self.await_keeper(local, desk) {
+            return progress;
+        }
         let only = self.required_owner(local, desk);
         let Convoy {
             route,
@@ -185,6 +194,41 @@ impl Writing {
             return Progress::UnderWay;
         }
         self.refuse(local, desk)
+    }
+
+    /// Keeps the write back while turns pass to another keeper. `None` if it may go on.
+    fn await_keeper(&mut self, local: &mut Local, desk: &mut Desk) -> Option<Progress> {
+        let first = self
+            .convoy
+            .riders
+            .first()
+            .filter(|_| self.errand.is_before_turn())?;
+        let (route, now) = (&self.convoy.route, local.now);
+        let partition = local.partition_of(&route.key);
+        let edit = first.turn.as_ref().filter(|_| first.saved_by.is_none());
+        let until = match local.turn().seek_handover(partition) {
+            Handover::Awaited(asked) if self.errand.put_off(now) => {
+                asked.into_iter().for_each(|it| compare_rings(local, it));
+                now
+            }
+            Handover::Awaited(_) | Handover::PassedOver => {
+                self.errand.lose_turn();
+                return None;
+            }
+            Handover::Done(since)
+                if edit.is_some_and(|(_, it)| it.0.reading.subject().1 < since) =>
+            {
+                local.reply(first.ticket, Reply::Refused(Refusal::Unavailable));
+                return Some(self.end(local, desk));
+            }
+            Handover::Done(_) => {
+                self.errand.leave_former_keeper(&mut local.peers);
+                self.errand.rests_until(now)?
+            }
+        };
+        Errand::prepare(&mut local.turn(), &route.key, route.w, self.convoy.since);
+        desk.wake.by(until);
+        Some(Progress::UnderWay)
     }
 
     fn refuse(&mut self, local: &mut Local, desk: &mut Desk) -> Progress {
@@ -365,8 +409,9 @@ impl Writing {
         let laggards = Laggards::new(owners.iter().copied().filter(|it| !has_reported(*it)));
 
         let has_had_turn = self.errand.takes_turn
-            && has_reported(home)
-            && self.errand.has_had_turn(&local.turn(), home);
+            && self
+                .errand
+                .has_had_turn(&local.turn(), home, has_reported(home));
         let now = writers::instant(local);
         let (mut again, mut adds, mut in_turn) = (SmallVec::new(), Vec::new(), 0);
         for mut writer in convoy.riders.drain(..).rev() {
@@ -432,6 +477,13 @@ fn at_each_turn(mut report: Row, writers: &[Writer], fields: &[Field]) -> SmallV
         report.clone()
     };
     writers.iter().map(next).collect()
+}
+
+/// A ping has the hash of the member list, and whichever of the two is behind is then sent the news.
+pub(super) fn compare_rings(local: &mut Local, with: NodeId) {
+    if with != local.me && local.peers.keepers.may_compare_rings(local.now, with) {
+        crate::membership::ping(local, with);
+    }
 }
 
 /// Lets go of the key that an edit holds, which has come to no change.

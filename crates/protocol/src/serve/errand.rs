@@ -12,7 +12,7 @@
 //! Lateness takes a write to the last two only while W nodes are prompt. So an overload takes it to neither.
 //!
 //! A write that takes turns can do so only at the key's **keeper**, its first owner in this data center. So it goes there before
-//! all these, and stays unless that has been late for [`TURNS_PATIENCE`].
+//! all these, and stays unless that has been late for [`TURNS_PATIENCE`]. It also waits while turns [pass to another](super::keepers).
 //!
 //! Only the offer that was last asked for is taken, so two runs from one memory snapshot take the same. The delta is then
 //! the same at every home, and whichever saves it first will do.
@@ -28,8 +28,8 @@ use super::{Duty, Item, Number, Outcome, Peers, Request, Save, Standing, Tag, Tu
 use crate::Time;
 use crate::message::Id;
 use crate::timing::serve::{
-    ALARM_AFTER, HUNG_PATIENCE, LATE_ANSWER, OWNERS_PATIENCE, PATIENCE, STAND_INS_PATIENCE,
-    TURNS_PATIENCE,
+    ALARM_AFTER, ASK_AGAIN_AFTER, HUNG_PATIENCE, LATE_ANSWER, OWNERS_PATIENCE, PATIENCE,
+    STAND_INS_PATIENCE, TURNS_PATIENCE,
 };
 use crate::timing::write::ANSWER_WITHIN;
 
@@ -58,6 +58,11 @@ pub(crate) struct Errand {
     saves: u16,
     /// Whose credit it waits for, and when that was last looked at.
     blocked_at: Option<(NodeId, Time)>,
+    /// Its last request said that it takes the home for the keeper.
+    is_with_keeper: bool,
+    /// When a change of keepers first kept it waiting, and when it was last turned back.
+    put_off: Option<[Time; 2]>,
+    has_lost_turn: bool,
 }
 
 /// One request to one home.
@@ -114,6 +119,9 @@ impl Errand {
             rounds: 0,
             saves: 0,
             blocked_at: None,
+            is_with_keeper: false,
+            put_off: None,
+            has_lost_turn: false,
         }
     }
 
@@ -122,10 +130,70 @@ impl Errand {
     }
 
     /// Whether the delta has gone only to `home`, and other entries of this data center would send theirs there too.
-    pub fn has_had_turn(&self, turn: &Turn, home: NodeId) -> bool {
+    /// That must have merged it too, which one that does not vote yet does not say.
+    pub fn has_had_turn(&self, turn: &Turn, home: NodeId, has_voted: bool) -> bool {
         let mut owners = turn.view.ring().owners_in(turn.dc, self.partition);
         let is_there = |it: &NodeId| turn.peers.standing(*it, Duty::Untimed) != Standing::Silent;
-        self.saves == 1 && owners.find(is_there) == Some(home)
+        let is_kept = match self.is_with_keeper {
+            true => has_voted || turn.peers.standing(home, Duty::Storing) == Standing::Prompt,
+            false => has_voted && owners.find(is_there) == Some(home),
+        };
+        self.saves == 1 && is_kept && !self.has_lost_turn
+    }
+
+    /// Whether it is to take its turn, and no home is working on it or has its delta.
+    pub fn is_before_turn(&self) -> bool {
+        self.takes_turn
+            && !self.has_lost_turn
+            && self.saves == 0
+            && (self.visits.is_empty() || self.taken.is_some())
+    }
+
+    /// Says whether it may go on waiting for a change of keepers.
+    pub fn put_off(&mut self, now: Time) -> bool {
+        let [first, _] = *self.put_off.get_or_insert([now, Time::default()]);
+        self.has_lost_turn |= now - first >= OWNERS_PATIENCE;
+        !self.has_lost_turn
+    }
+
+    pub fn lose_turn(&mut self) {
+        self.has_lost_turn = true;
+    }
+
+    /// A home has done nothing, since it is not the keeper. The write rests while the two compare their rings.
+    pub fn turned_back(&mut self, turn: &mut Turn, home: NodeId, tag: Tag) {
+        if !self.is_only_with(home, tag) {
+            return self.turned_down(home, tag);
+        }
+        self.start_anew(turn.peers);
+        self.put_off(turn.now);
+        self.put_off = self.put_off.map(|[first, _]| [first, turn.now]);
+    }
+
+    pub fn rests_until(&self, now: Time) -> Option<Time> {
+        (self.put_off.map(|[_, last]| last + ASK_AGAIN_AFTER)).filter(|until| now < *until)
+    }
+
+    /// Keeps the delta from going back to where its dots came from, if that has handed its turns over.
+    pub fn leave_former_keeper(&mut self, peers: &mut Peers) {
+        if (self.issuer()).is_some_and(|it| peers.keepers.former(self.partition).contains(&it)) {
+            self.start_anew(peers);
+        }
+    }
+
+    fn issuer(&self) -> Option<NodeId> {
+        self.taken.map(|(home, _)| home).or(self.last_home)
+    }
+
+    fn start_anew(&mut self, peers: &mut Peers) {
+        self.end(peers, None, false);
+        (self.taken, self.last_home, self.saves) = (None, None, 0);
+    }
+
+    /// Whether this was its last request, and no other home has been sent the delta.
+    fn is_only_with(&self, home: NodeId, tag: Tag) -> bool {
+        let is_last = (self.visits.last()).is_some_and(|it| (it.home, it.tag) == (home, tag));
+        is_last && self.saves <= 1
     }
 
     /// For a write that is to have an errand, and has been waiting `since` then.
@@ -185,8 +253,7 @@ impl Errand {
     pub fn save(&mut self, turn: &mut Turn, wake: &mut Wake, bytes: usize, save: &Save) {
         self.grow_older(turn, wake);
         let is_first = self.visits.iter().all(|it| !it.is_save);
-        let issuer = self.taken.map(|(home, _)| home).or(self.last_home);
-        let issuer = issuer.filter(|it| {
+        let issuer = self.issuer().filter(|it| {
             is_first
                 && (turn.peers.link(*it) == Standing::Prompt
                     || (Peers::is_small(bytes) && turn.peers.link(*it) == Standing::Late))
@@ -215,11 +282,7 @@ impl Errand {
         (home, tag): (NodeId, Tag),
         untaken: &mut Vec<Untaken>,
     ) -> bool {
-        let is_last = self
-            .visits
-            .last()
-            .is_some_and(|it| (it.home, it.tag) == (home, tag));
-        let may = is_last && self.saves <= 1;
+        let may = self.is_only_with(home, tag);
         if may {
             if let Some((issuer, offer)) = self.taken.take() {
                 untaken.push(Untaken(issuer, offer));
@@ -300,11 +363,20 @@ impl Errand {
             },
             |(_, tag)| tag,
         );
+        let is_keeper = self.takes_turn
+            && !self.has_lost_turn
+            && self.saves == 0
+            && turn.hands_turns_over()
+            && turn.keeper_of(self.partition) == Some(home);
         let mut is_save = false;
         let request = || {
             let request = request();
             is_save = matches!(request, Request::Save(_));
-            request
+            match request {
+                Request::Number(ask) if is_keeper => Request::NumberInTurn(ask),
+                Request::Save(save) if is_keeper => Request::SaveInTurn(save),
+                other => other,
+            }
         };
         // Dots that wait at an entry are a gap in the row.
         if offered.is_some() && Peers::is_small(bytes) {
@@ -325,7 +397,7 @@ impl Errand {
             }
         }
         self.rounds = self.rounds.wrapping_add(1);
-        self.has_left = true;
+        (self.has_left, self.is_with_keeper) = (true, is_keeper);
         self.saves = self.saves.saturating_add(is_save.into());
         self.visits.retain(|it| it.life == turn.peers.life(it.home));
         let (life, sent) = (turn.peers.life(home), turn.now);
@@ -460,7 +532,10 @@ impl Errand {
             // An old write may have waited in a long line, and must not leave it for a moment's lateness.
             _ => is_young || peers.link(owner) != Standing::Prompt,
         };
-        let mut owners = turn.view.ring().owners_in(turn.dc, self.partition);
+        // One that it is with may be saving it, whatever the ring says now.
+        let present = self.visits.last().filter(|_| self.is_with_keeper);
+        let owners = turn.view.ring().owners_in(turn.dc, self.partition);
+        let mut owners = present.map(|it| it.home).into_iter().chain(owners);
         (owners.find(is_hopeful)).filter(|it| self.has_been_only_to(*it))
     }
 

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_causal::{Allocation, Dot, Dots, Field, Need, Row, Stamp, Timestamp};
-use cartwheel_ring::{Key, NodeId};
+use cartwheel_ring::{Key, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::read::receipts::Tips;
+use crate::Time;
 use crate::expiry::{Belief, Evidence, Renewal, Witness};
 use crate::idempotency::{KeyedRequest, Receipts};
 use crate::leases::Holders;
@@ -81,6 +82,20 @@ pub(crate) enum Item {
     Alarm(Concern, Audience),
     /// "I read nothing of the scope with this name. I will call before I do."
     Unfollow(Id),
+    /// "I heard of another keeper at this time. Tell me when you have [handed over](super::keepers)."
+    HandOver(Partition, Time),
+    HandedOver(HandedOver),
+}
+
+/// The sender gives no more turns in a partition, and the writes that it gave any are saved.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct HandedOver {
+    pub partition: Partition,
+    /// As in the question.
+    pub changed: Time,
+    /// Whom it takes for the keeper, and whom it has lately.
+    pub keeper: Option<NodeId>,
+    pub former: Vec<NodeId>,
 }
 
 /// Why a write may have to be short. The graver reason is worth more probes.
@@ -114,6 +129,9 @@ pub(crate) enum Request {
     Replica(ToReplica),
     /// Answered by [`Reply::Present`], which the receiver's [`State`] precedes. The caller follows it from then on.
     Roll,
+    /// As the first two, from an entry that takes the receiver for the key's keeper.
+    NumberInTurn(Number),
+    SaveInTurn(Box<Save>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -166,6 +184,8 @@ pub(crate) enum Reply {
     },
     /// The receiver has no disk, or no room for the request to wait in.
     Unable,
+    /// The home gives no turns at this key under its ring, and has done nothing.
+    NotTheKeeper,
 }
 
 /// How a write ended, as a home that offered it dots is told.

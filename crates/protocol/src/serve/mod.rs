@@ -16,6 +16,7 @@ mod holdings;
 mod home;
 mod inspection;
 mod items;
+mod keepers;
 mod keeping;
 mod listing;
 mod peers;
@@ -33,9 +34,10 @@ use cartwheel_ring::{Key, NodeId};
 
 pub(crate) use self::errand::{Errand, Untaken};
 use self::holdings::Holdings;
-use self::home::{Batches, Numbering, Saving, Step, Turns};
+use self::home::{Batches, Handing, Numbering, Saving, Step, Turns};
 pub(crate) use self::inspection::Inspection;
 pub(crate) use self::items::*;
+pub(crate) use self::keepers::{Handover, Keepers};
 pub(crate) use self::listing::Listing;
 pub(crate) use self::peers::{Duty, Holder, Life, Peers, Standing, Waiter};
 pub(crate) use self::poll::{Outlook, Poll};
@@ -50,6 +52,7 @@ use crate::message::Id;
 #[derive(Default)]
 pub(crate) struct Serve {
     turns: Turns,
+    handing: Handing,
     numbering: Numbering,
     batches: Batches,
     saving: Saving,
@@ -89,7 +92,17 @@ impl Serve {
                 let sifted = self.saving.sift(&key, add, &copy).map(Box::new);
                 turn.peers.reply(from, tag, Reply::Sifted(sifted))
             }
+            Item::Request(tag, Request::NumberInTurn(ask)) => {
+                self.admit_as_keeper(turn, (from, tag), Step::Number(ask))
+            }
+            Item::Request(tag, Request::SaveInTurn(save)) => {
+                self.admit_as_keeper(turn, (from, tag), Step::Save(save))
+            }
             Item::Pass(key, job) => self.turns.pass(from, key, job),
+            Item::HandOver(partition, changed) => {
+                (self.handing).ask(turn, &mut self.turns, from, partition, changed)
+            }
+            Item::HandedOver(word) => turn.hear_of_handover(from, &word),
 
             Item::Request(tag, Request::Replica(request)) => {
                 (self.replica).receive(turn, &mut self.holdings, from, tag, request)
@@ -123,6 +136,21 @@ impl Serve {
             Item::Unfollow(scope) => turn.peers.excuse(from, Some(scope)),
         }
         None
+    }
+
+    fn admit_as_keeper(
+        &mut self,
+        turn: &mut Turn,
+        asker @ (entry, tag): (NodeId, Tag),
+        step: Step,
+    ) {
+        match self
+            .turns
+            .are_given_here(turn, turn.partition_of(step.key()))
+        {
+            true => self.admit(turn, asker, step),
+            false => turn.peers.reply(entry, tag, Reply::NotTheKeeper),
+        }
     }
 
     fn admit(&mut self, turn: &mut Turn, asker: (NodeId, Tag), step: Step) {
@@ -160,6 +188,7 @@ impl Serve {
             }
         }
         self.batches.end_turn(turn, &mut self.saving);
+        self.handing.end_turn(turn, &self.saving);
         self.numbering.end_turn(turn);
         self.holdings.announce(turn);
         turn.peers.sweep(turn.view.present());
@@ -180,6 +209,7 @@ impl Serve {
     pub fn beat(&mut self, turn: &mut Turn) {
         self.follow_disk(turn);
         self.holdings.beat(turn);
+        turn.peers.keepers.forget(turn.now);
     }
 
     pub fn note_pause(&mut self, now: Time, paused_for: Duration) {

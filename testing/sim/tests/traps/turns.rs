@@ -7,9 +7,13 @@ use std::ops::ControlFlow::Break;
 
 use cartwheel_causal::Field;
 use cartwheel_commands::{Basis, Command, Footing, Job, Kind, Run, Step, View, When};
-use cartwheel_protocol::{Edit, Found, InTurn, Read, Reply, Request, Time, Timestamp, Write};
+use cartwheel_protocol::{
+    Edit, Found, InTurn, Read, Refusal, Reply, Request, Time, Timestamp, Write,
+};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, SlowLink, cart, millis, seconds};
+
+mod handover;
 
 use self::Order::{Add, Delete, Expire, Get, Length, Remove, Set, SetIfAbsent};
 
@@ -100,11 +104,21 @@ struct Shop {
     asked: BTreeMap<u64, usize>,
     /// The requests that are for no call.
     clicks: HashSet<u64>,
+    /// The ring changes, so an edit may have to read again.
+    is_changing: bool,
 }
 
 impl Call {
     fn job(&self) -> Job {
         Job::of_part(self.orders.iter().map(|it| Command::of(it.step()))).unwrap()
+    }
+
+    fn read(&self, key: Key) -> Request {
+        Request::Read(Read {
+            is_for_edit: self.job().kind() != Kind::Read,
+            evidence: self.job().evidence(),
+            ..Read::of(key)
+        })
     }
 
     fn work_out(&mut self, number: usize, key: &Key, found: &Found) -> Option<Write> {
@@ -165,6 +179,7 @@ impl Shop {
             calls: Vec::new(),
             asked: BTreeMap::new(),
             clicks: HashSet::new(),
+            is_changing: false,
         };
         shop.turn_to("k");
         shop
@@ -197,11 +212,7 @@ impl Shop {
                 takes_turn: true,
                 ..Write::of(key, Edit::Cart(adds))
             }),
-            _ => Request::Read(Read {
-                is_for_edit: call.job().kind() != Kind::Read,
-                evidence: call.job().evidence(),
-                ..Read::of(key)
-            }),
+            _ => call.read(key),
         };
         self.asked.insert(
             self.cluster.begin_unrecorded(host, request),
@@ -231,6 +242,11 @@ impl Shop {
                         None
                     }
                     (Reply::Saved(_), _) => None,
+                    (Reply::Refused(Refusal::Unavailable), _) if self.is_changing => {
+                        let read = call.read(self.key.clone());
+                        (self.asked).insert(self.cluster.begin_unrecorded(call.host, read), number);
+                        continue;
+                    }
                     (other, _) => panic!("{call:?} got {other:?}"),
                 };
                 match write {

@@ -3,6 +3,7 @@
 mod batches;
 mod copies;
 mod grants;
+mod handing;
 mod issuer;
 mod lessees;
 mod numbering;
@@ -14,6 +15,7 @@ mod turns;
 mod witnesses;
 
 pub(super) use self::batches::Batches;
+pub(super) use self::handing::Handing;
 pub(super) use self::numbering::Numbering;
 pub(super) use self::saving::Saving;
 pub(super) use self::turns::{Step, Turns};

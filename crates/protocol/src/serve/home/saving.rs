@@ -251,6 +251,18 @@ impl Saving {
         writes.map(move |it| (&it.delta.parcel.key, it.age(now)))
     }
 
+    pub fn writes_to(&self, partition: Partition) -> impl Iterator<Item = Id> {
+        let writes = self
+            .writes
+            .iter()
+            .filter(move |(_, it)| it.partition == partition);
+        writes.map(|(id, _)| *id)
+    }
+
+    pub fn is_unsaved(&self, write: Id) -> bool {
+        self.writes.get(&write).is_some_and(|it| it.entry.is_some())
+    }
+
     pub fn len(&self) -> usize {
         self.writes.len()
     }

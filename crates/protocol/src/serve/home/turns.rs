@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use cartwheel_causal::{Dot, Row};
 use cartwheel_disk::Urgency;
-use cartwheel_ring::{Key, NodeId};
+use cartwheel_ring::{Key, NodeId, Partition};
 
 use super::Numbering;
 use super::offers::Asker;
@@ -73,7 +73,7 @@ struct Holder {
 }
 
 impl Step {
-    fn key(&self) -> &Key {
+    pub fn key(&self) -> &Key {
         match self {
             Self::Number(number) => &number.key,
             Self::Save(save) => &save.delta.parcel.key,
@@ -146,6 +146,21 @@ impl Turns {
         self.waiting += 1;
         line.edits.push_back((asker, step));
         None
+    }
+
+    /// Whether this node is the partition's keeper. If not, it turns back all that wait there.
+    pub fn are_given_here(&mut self, turn: &mut Turn, partition: Partition) -> bool {
+        if turn.keeper_of(partition) == Some(turn.me) {
+            return true;
+        }
+        let layout = &turn.settings.layout;
+        for (_, line) in (self.lines).extract_if(|key, _| layout.partition_of(key) == partition) {
+            self.waiting -= line.len();
+            for ((entry, tag), _) in line.edits.into_iter().chain(line.others) {
+                turn.peers.reply(entry, tag, Reply::NotTheKeeper);
+            }
+        }
+        false
     }
 
     /// The entry has gone elsewhere. Dots that were numbered after its last word would be a gap for good.

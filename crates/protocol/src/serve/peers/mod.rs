@@ -40,6 +40,7 @@ const DISTANCE_STEP_MICROS: u128 = 4000;
 pub(crate) struct Peers {
     pub channel: Channel,
     pub holders: KnownHolders,
+    pub keepers: super::Keepers,
     following: Following,
     me: NodeId,
     /// How many there were at the end of the last turn.
@@ -158,6 +159,7 @@ impl Peers {
         Self {
             channel: Channel::default(),
             holders: KnownHolders::default(),
+            keepers: Default::default(),
             following: Following::default(),
             me,
             members: 0,
@@ -471,7 +473,11 @@ impl Peers {
         let request = request();
         let duty = match (&request, track) {
             // An edit may wait for its turn.
-            (Request::Number(ask), Track::Quick) if ask.claim.is_none() => Duty::Numbering,
+            (Request::Number(ask) | Request::NumberInTurn(ask), Track::Quick)
+                if ask.claim.is_none() =>
+            {
+                Duty::Numbering
+            }
             (Request::Replica(ToReplica::Store(_) | ToReplica::Sync), Track::Quick) => {
                 Duty::Storing
             }
