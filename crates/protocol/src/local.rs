@@ -129,7 +129,7 @@ impl Local {
             awaits_seeds: false,
             name,
             contacts: Contacts::new(&mut rng),
-            peers: Peers::new(settings.me.id(), now),
+            peers: Peers::new(settings.me.id(), now).with_quorums(&settings),
             late_check: None,
             fenced_at: now,
             view,

@@ -121,6 +121,7 @@ impl Kind {
             | Self::AskTime
             | Self::Time
             | Self::Pass
+            | Self::Quorums
             | Self::HandOver
             | Self::HandedOver
             | Self::Again

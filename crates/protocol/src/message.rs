@@ -120,6 +120,7 @@ message_kinds! {
         Body::Serve(Item::Reply(_, Reply::Unable | Reply::Stranded { .. } | Reply::Copy(CopyNews::Unable | CopyNews::Rejected))) => Unable: "unable",
         Body::Serve(Item::Decline(..)) => Decline: "decline",
         Body::Serve(Item::Pass(..)) => Pass: "pass",
+        Body::Serve(Item::Quorums(_)) => Quorums: "quorums",
         Body::Serve(Item::HandOver(..)) => HandOver: "hand over",
         Body::Serve(Item::HandedOver(_)) => HandedOver: "handed over",
         Body::Serve(Item::Reply(_, Reply::Again(_) | Reply::NotTheKeeper | Reply::Moved(_) | Reply::Copy(CopyNews::Moved(_)))) => Again: "again",

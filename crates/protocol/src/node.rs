@@ -449,6 +449,7 @@ impl Node {
     /// The driver calls this once the disk has the level's label, and before it hands over any message of that level.
     pub fn raise_level(&mut self, level: crate::Level) {
         self.local.settings.level = level.max(self.local.settings.level);
+        (self.local.peers).follow_level(level, self.local.view.present());
     }
 
     /// How much of its time the node has lately had nothing to do, from 0 to 1. Background work leaves clients some of that.
@@ -771,6 +772,7 @@ impl Node {
                     false => self.coordinator.go_on(local, waiter.id),
                 }
             } else {
+                local.peers.meet_quorums(&local.view, &mut local.settings);
                 let has_changed = local.peers.take_change();
                 if std::mem::replace(&mut has_advanced, true) && !has_changed {
                     break;

@@ -85,6 +85,8 @@ pub(crate) enum Item {
     /// "I heard of another keeper at this time. Tell me when you have [handed over](super::keepers)."
     HandOver(Partition, Time),
     HandedOver(HandedOver),
+    /// "My cluster file has these, which are not the defaults."
+    Quorums(super::peers::Quorums),
 }
 
 /// The sender gives no more turns in a partition, and the writes that it gave any are saved.

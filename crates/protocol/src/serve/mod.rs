@@ -81,6 +81,8 @@ impl Serve {
             }
             Item::Request(tag, Request::Roll) => {
                 turn.peers.excuse(from, None);
+                turn.peers.hear_quorums(from, None);
+                turn.peers.tell_quorums(from);
                 let mut all = turn.settings.layout.all_partitions();
                 let has_moved_in = all.any(|it| turn.partitions.of(it).has_moved_in());
                 turn.peers.reply(from, tag, Reply::Present { has_moved_in })
@@ -126,6 +128,7 @@ impl Serve {
                 turn.peers.show_state(from);
                 turn.partitions.pairs.free(from, id, &partitions)
             }
+            Item::Quorums(theirs) => turn.peers.hear_quorums(from, Some(theirs)),
             Item::Freed(id) => turn.partitions.pairs.freed(from, id),
             Item::Decline(tag, outcome) => {
                 self.turns.withdraw((from, tag));

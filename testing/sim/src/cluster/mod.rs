@@ -372,6 +372,11 @@ impl Cluster {
         CounterSums(tally)
     }
 
+    /// Edits every cluster file. Each node reads its own when it next starts.
+    pub fn edit_quorums(&mut self, r: usize, w: usize) {
+        (self.shape.r, self.shape.w) = (r, w);
+    }
+
     pub fn gossip_bytes(&self) -> u64 {
         self.gossip_bytes
     }

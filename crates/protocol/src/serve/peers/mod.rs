@@ -7,6 +7,7 @@ mod debts;
 pub(super) mod following;
 mod holders;
 mod probes;
+mod quorums;
 mod roll;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -21,6 +22,8 @@ use self::following::{Following, Follows};
 pub(crate) use self::holders::Holder;
 use self::holders::KnownHolders;
 use self::probes::NextSweep;
+use self::quorums::KnownQuorums;
+pub(crate) use self::quorums::Quorums;
 use super::{Concern, CopyNews, Item, Reply, Request, State, Tag, ToReplica};
 use crate::message::Id;
 use crate::timing::serve::{
@@ -40,6 +43,7 @@ const DISTANCE_STEP_MICROS: u128 = 4000;
 pub(crate) struct Peers {
     pub channel: Channel,
     pub holders: KnownHolders,
+    quorums: KnownQuorums,
     pub keepers: super::Keepers,
     following: Following,
     me: NodeId,
@@ -159,6 +163,7 @@ impl Peers {
         Self {
             channel: Channel::default(),
             holders: KnownHolders::default(),
+            quorums: KnownQuorums::default(),
             keepers: Default::default(),
             following: Following::default(),
             me,
@@ -829,6 +834,7 @@ impl Peers {
 
     /// The member has gone for good.
     pub fn forget(&mut self, node: NodeId) {
+        self.quorums.forget(node);
         if node != self.me {
             self.strike_off_roll(node);
             self.laggards.remove(&node);

@@ -70,6 +70,7 @@ impl Peers {
     }
 
     pub(super) fn hear_present(&mut self, from: NodeId, tag: Tag, has_moved_in: bool) {
+        self.hear_quorums(from, None);
         if tag.round == self.record(from).calls {
             self.has_changed |=
                 tag.id == self.roll.id && self.unheard.remove(&from) && self.unheard.is_empty();
@@ -136,6 +137,7 @@ impl Peers {
                 self.following.awaited.insert(node);
             }
         }
+        self.tell_quorums(node);
         self.follow_up(node, Tag { round, ..self.roll }, Request::Roll);
     }
 }

@@ -1,0 +1,30 @@
+# A rolling change of R and W read stale
+
+*2027-01-09. Status: fixed, from level 12.*
+
+Found by independent testing by a model, of the core.
+
+## How it showed
+
+The cluster file went from R = W = 2 to R = 1 and W = 3, and nodes were restarted one at a time, as the reference says. 49 of 50 reads through a restarted node missed an add that another had just saved.
+
+## Cause
+
+Each node used its own file's quorums, and never heard of another's.
+
+## Fix
+
+A node tells its file's quorums with the roll call, unless they are the defaults. Each uses the least R that meets every member's W, and the least W that meets every member's R (`serve/peers/quorums.rs`).
+Asking operators for two rolling restarts would have left the documented way wrong.
+
+## Cost
+
+From the first restart to the last, every node uses the higher R and the higher W of the two files. With the defaults nothing more is sent.
+
+## What is left
+
+Two nodes learn each other's quorums only once they have met since the restart. A client that sends its own `r` or `w` must itself meet both files.
+
+## Test
+
+`reads_meet_writes_at_every_step_of_a_change_of_quorums`, with the planted bug `a-node-goes-by-its-own-files-quorums`.
