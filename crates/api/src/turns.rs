@@ -10,7 +10,7 @@ pub enum Need {
     /// It is right when merged too, so it soon goes out of turn.
     #[default]
     None,
-    /// It tries for long, and its answer then says that it went out of turn.
+    /// It tries for long, and then goes out of turn. Its answer says so if it can.
     Preferred,
     /// It tries as long, and is then refused.
     Required,

@@ -147,6 +147,7 @@ impl<'a> Attempt<'a> {
         let needs_its_turn = self.job.commands().iter().any(Command::needs_its_turn);
         let mut place = Place::new(match needs_its_turn || self.guard.is_some() {
             true => Need::Required,
+            false if self.job.commands().iter().any(Command::counts) => Need::Preferred,
             false => Need::None,
         });
         loop {
