@@ -260,6 +260,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Wrong answers
 
+- [Two checkouts both got the cart as its owner changed](bug-two-keepers-in-a-move.md) (fixed): the former keeper hands its turns over.
+- [A rolling change of R and W read stale](bug-rolling-change-of-quorums.md) (fixed): members tell each other their quorums.
 - [A bought item came back after an outage of a night](bug-receipts-age-in-a-long-outage.md) (fixed for up to 40 hours).
 - [Two checkouts can get one line under two ids](bug-one-line-has-two-ids.md) (open): one id for a line cannot show every overlap.
 - [A line that two sides had merged came back, or counted twice](bug-bought-line-comes-back.md) (fixed): a correction now knows which copy is the double.

@@ -135,7 +135,7 @@ impl Errand {
         let mut owners = turn.view.ring().owners_in(turn.dc, self.partition);
         let is_there = |it: &NodeId| turn.peers.standing(*it, Duty::Untimed) != Standing::Silent;
         let is_kept = match self.is_with_keeper {
-            true => has_voted || turn.peers.standing(home, Duty::Storing) == Standing::Prompt,
+            true => has_voted || turn.peers.standing(home, Duty::Storing) <= Standing::Late,
             false => has_voted && owners.find(is_there) == Some(home),
         };
         self.saves == 1 && is_kept && !self.has_lost_turn
