@@ -635,6 +635,21 @@ mod known_issues {
     }
 
     #[test]
+    #[should_panic = "its credential is still good"]
+    fn a_leave_revokes_the_leavers_credential() {
+        let mut cluster = nine();
+        cluster.leave(VICTIM, 0);
+        assert!(cluster.run_until(seconds(120), |it| lists(it, 0, VICTIM, Phase::Left)));
+        cluster.run_for(seconds(60));
+        let members = cluster.node(0).unwrap().members();
+        let record = members.get(NodeId::of(cluster.name(VICTIM))).unwrap();
+        assert!(
+            record.revoked_until.is_some(),
+            "its credential is still good"
+        );
+    }
+
+    #[test]
     #[should_panic = "it is still outside"]
     fn a_member_on_an_empty_disk_gets_back_in_while_its_seeds_are_down() {
         let mut cluster = nine();
