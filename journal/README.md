@@ -242,6 +242,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Security
 
+- [A leave revokes no credential](bug-leave-revokes-nothing.md) (open): the name must be removed as well.
 - [A flood pushed out a client in its handshake](bug-flood-pushes-out-a-client.md) (fixed): the address with the most strangers now loses one.
 - [A deleted token went on working while its file's disk hung](bug-tokens-file-hangs.md) (fixed): the file now counts as unreadable after 30 s.
 - [A salvage took a client's value for rows](bug-salvage-believes-a-value.md) (fixed): a block is now believed only for its place in the table.

@@ -86,6 +86,16 @@ Two more were thought through and not built.
 - **An empty disk whose seeds are all down** could believe three callers that agree. But then three stolen machines could remove every member through it, where now they cannot. We kept it out.
 - **Two thieves** look just like two survivors to whom an operator has given an order. Only orders that are signed with a key that no node has would tell them apart, and they were not built.
 
+### A hearing for a node's own successor (2027-01-09)
+
+We tried holding a record of the node's own successor for a hearing, like any other, by dropping `record.id() != local.me` from `Gossip::screen`. `a_thief_does_not_stop_a_member_that_is_cut_off_with_it` then
+got the right answer, and 84 other stories of names and removals were unchanged. No random search was run.
+
+It was not kept. By reading, a process that really has been superseded, and is in a minority without its successor, could finish no hearing. Its peers would refuse it until the heal, where now it wins its name back and saves writes.
+That would trade a thief's delay for refusals in an ordinary cut. Signed records would cost neither.
+
+Nor can a node drop the rows that it took from a machine before it heard of the removal. A machine that is removed during a cut goes on confirming honest writes, which the member cannot tell from a thief's.
+
 ### The tests that the fix changed
 
 Each old form was run under 30 seeds, on the code before the fix and after it. Each new form that has a planted bug catches it.
