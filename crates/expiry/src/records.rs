@@ -25,7 +25,7 @@ pub(super) const LAPSE: &[u8] = b"\xffh";
 /// A read shows the deadlines that only lengthen others as superseded in this field. It is never stored.
 pub(super) const IDLE: &[u8] = b"\xffi";
 /// The same for the records of expiries that have happened. No client's write ends those.
-pub(super) const PAST: &[u8] = b"\xffj";
+pub const PAST: &[u8] = b"\xffj";
 
 pub const FIELDS: [&[u8]; 9] = [
     DATING,

@@ -1,12 +1,18 @@
 //! How far a reader has got in each member's list. Only the reader keeps that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use cartwheel_causal::Timestamp;
+use cartwheel_protocol::FeedExtent;
 use cartwheel_ring::{NodeId, Partition};
 use serde::{Deserialize, Serialize};
 
+use super::losses::Tally;
+
 const CHECK_BYTES: usize = 8;
+/// A cursor of version 0.2 lacks the last fields. Each of these bytes makes one of them empty.
+const EMPTY_FIELDS: [u8; 4] = [0; 4];
 
 /// One reader's share of the partitions.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,12 +28,27 @@ impl Shard {
 }
 
 /// An entry of a list, and how many of its changes have been read.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Position {
     pub place: u64,
     #[serde(with = "postcard::fixint::le")]
     pub name: u32,
     pub taken: u8,
+}
+
+impl Position {
+    pub fn at_head_of(
+        FeedExtent {
+            head: (place, name),
+            ..
+        }: FeedExtent,
+    ) -> Self {
+        Self {
+            place,
+            name,
+            taken: u8::MAX,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -41,6 +62,7 @@ pub(super) struct Progress {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Standing {
     Behind,
+    /// It has been drained since the round began.
     Drained,
     /// It was drained while it was leaving, and owned nothing.
     Finished,
@@ -50,12 +72,25 @@ pub(super) enum Standing {
 pub(crate) struct Cursor {
     pub shard: Shard,
     pub(super) lists: BTreeMap<NodeId, Progress>,
-    /// The members that have gone with their lists since the reader last caught up.
+    /// The members that have gone with changes unread since the reader last caught up.
     pub(super) departed: Vec<NodeId>,
     /// The members that have become known to it since then.
     pub(super) arrived: Vec<NodeId>,
     /// Which members the next page begins with, if there are too many to ask at once.
     pub(super) turn: u16,
+    /// A round ends, and the reader has caught up, once each member has been drained since it began.
+    pub(super) round_began: Option<Timestamp>,
+    /// When the last whole round began, if leavers passed on their lists by then.
+    pub(super) read_until: Option<Timestamp>,
+    /// For each data center, the departures that the reader knows of.
+    pub(super) tallies: BTreeMap<String, Tally>,
+    /// The [short names](short_name) of the members that could not list some change.
+    pub(super) incomplete: BTreeSet<u16>,
+}
+
+/// Members that share one only make the reader more careful.
+pub(super) fn short_name(id: NodeId) -> u16 {
+    id.0 as u16
 }
 
 impl Cursor {
@@ -66,6 +101,10 @@ impl Cursor {
             departed: Vec::new(),
             arrived: Vec::new(),
             turn: 0,
+            round_began: None,
+            read_until: None,
+            tallies: BTreeMap::new(),
+            incomplete: BTreeSet::new(),
         }
     }
 
@@ -98,7 +137,8 @@ impl Cursor {
     pub fn decode(text: &str, cluster: &str) -> Option<Self> {
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
         let (bytes, given) = bytes.split_last_chunk()?;
-        (*given == check(cluster, bytes)).then(|| postcard::from_bytes(bytes).ok())?
+        (*given == check(cluster, bytes))
+            .then(|| postcard::from_bytes(&[bytes, &EMPTY_FIELDS].concat()).ok())?
     }
 }
 

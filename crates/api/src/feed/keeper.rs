@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use cartwheel_causal::Timestamp;
 use cartwheel_disk::{Disk, DiskError};
-use cartwheel_protocol::{FeedEntry, FeedExtent, Node};
-use cartwheel_ring::{Layout, NodeId};
+use cartwheel_protocol::{Fate, FeedEntry, FeedExtent, Node};
+use cartwheel_ring::{Key, Layout, NodeId};
 use cartwheel_runtime::{Stopped, clock};
 use rand::seq::IteratorRandom;
 use tokio::sync::mpsc;
@@ -17,7 +17,7 @@ use tokio::time::sleep;
 use super::{Answer, Aside, Change, Feed, Position, Question, Start};
 
 /// At each, a node that knows of a reader tells one member. So a joiner keeps a list even while the reader is away.
-const BEAT: Duration = Duration::from_millis(500);
+pub(super) const BEAT: Duration = Duration::from_millis(500);
 /// A new process has heard of any reader by then.
 const HOLDING: Duration = Duration::from_secs(60);
 const MAX_LIST_BYTES: u64 = 2 << 30;
@@ -25,12 +25,39 @@ const TRIMS_PER_RETENTION: u32 = 64;
 /// An answer ends once it has this much, or once so much of the list has been searched for it.
 const ENOUGH_ANSWER_BYTES: usize = 64 << 10;
 const ENOUGH_SEARCHED_BYTES: u64 = 1 << 20;
-const FIRST_SYNC_LOOK: Duration = Duration::from_millis(5);
+pub(super) const SYNC_LOOK: Duration = Duration::from_millis(5);
+
+/// What it takes to read this node's list. That waits for the device.
+pub(super) struct List {
+    pub disk: Box<dyn Disk + Send>,
+    layout: Layout,
+    retention: Duration,
+}
+
+impl List {
+    /// What a reader is to hear of a listed change.
+    pub fn resolve(&self, key: Key, fate: Fate) -> Result<Option<(Key, Fate)>, DiskError> {
+        match fate {
+            Fate::Inherited(time, number) => Fate::inherited(&*self.disk, time, number),
+            Fate::Expired(_) => {
+                let nameless = self.layout.nameless(&key);
+                let fate =
+                    fate.as_known_on(&*self.disk, &nameless, clock::timestamp(), self.retention)?;
+                Ok(fate.map(|it| (key, it)))
+            }
+            _ => Ok(Some((key, fate))),
+        }
+    }
+}
 
 impl Feed {
     pub(super) async fn keep_list(self: Arc<Self>) -> Result<(), Stopped> {
         let (handle, retention, started) = (&self.handle, self.retention(), Instant::now());
-        handle.with_node(|node, _| node.hold_feed(true)).await?;
+        let begin = |node: &mut Node, _| {
+            node.review_feed();
+            node.hold_feed(true);
+        };
+        handle.with_node(begin).await?;
         if let Some(stored) = handle.with_node(|node, _| node.feed().extent()).await? {
             let rest = stored.wanted_until.0.saturating_sub(clock::timestamp().0);
             self.want_for(Duration::from_millis(rest));
@@ -92,8 +119,8 @@ impl Feed {
     ) -> Result<(), Stopped> {
         while let Some((asker, call, question)) = questions.recv().await {
             let (extent, layout) = self.extent().await?;
-            let disk = self.handle.storage().clone();
-            let answer = spawn_blocking(move || read(&disk, &layout, extent, &question));
+            let list = self.list(layout);
+            let answer = spawn_blocking(move || read(&list, extent, &question));
             if let Ok(answer) = answer.await.or(Err(Stopped))? {
                 self.send(asker, &Aside::Answer(call, answer));
             }
@@ -101,15 +128,23 @@ impl Feed {
         Ok(())
     }
 
+    pub(super) fn list(&self, layout: Layout) -> List {
+        List {
+            disk: Box::new(self.handle.storage().clone()),
+            layout,
+            retention: self.retention(),
+        }
+    }
+
     /// Waits until a list is on disk.
-    async fn extent(&self) -> Result<(FeedExtent, Layout), Stopped> {
+    pub(super) async fn extent(&self) -> Result<(FeedExtent, Layout), Stopped> {
         let look = |node: &mut Node, _| Some((node.feed().extent()?, node.layout().clone()));
         loop {
             if let Some(extent) = self.handle.with_node(look).await? {
                 return Ok(extent);
             }
             self.keep_from(0).await?;
-            sleep(FIRST_SYNC_LOOK).await;
+            sleep(SYNC_LOOK).await;
         }
     }
 }
@@ -143,13 +178,12 @@ fn first_to_keep(disk: &dyn Disk, extent: FeedExtent, since: Timestamp) -> Resul
 }
 
 fn read(
-    disk: &dyn Disk,
-    layout: &Layout,
+    list: &List,
     extent: FeedExtent,
     &Question { from, shard, limit }: &Question,
 ) -> Result<Answer, DiskError> {
     let at = |(place, name), taken| Position { place, name, taken };
-    let head = at(extent.head, u8::MAX);
+    let (disk, head, mut failure) = (&*list.disk, Position::at_head_of(extent), None);
     let known = match from {
         Start::Now => Some(head),
         Start::Beginning => None,
@@ -165,7 +199,10 @@ fn read(
         began.get_or_insert(at((place, entry.name), taken));
         for ((key, fate), taken) in entry.changes.into_iter().zip(1..u8::MAX).skip(taken.into()) {
             reached = at((place, entry.name), taken);
-            if shard.has(layout.partition_of(&key)) {
+            if shard.has(list.layout.partition_of(&key))
+                && let Ok(Some((key, fate))) =
+                    list.resolve(key, fate).map_err(|it| failure = Some(it))
+            {
                 bytes += key.name().len() + fate.bytes();
                 changes.push(Change {
                     position: reached,
@@ -184,6 +221,7 @@ fn read(
             false => Break(()),
         }
     })?;
+    failure.map_or(Ok(()), Err)?;
     let is_unbroken = known.is_some() || (matches!(from, Start::Beginning) && extent.is_whole);
     Ok(Answer {
         // The list may have been trimmed meanwhile.

@@ -7,7 +7,9 @@
 //! The members' [`keeper`]s answer, and bound their lists. All of it travels aside of the protocols, and with no reader nothing is sent.
 
 mod cursor;
+mod heirs;
 mod keeper;
+mod losses;
 mod page;
 
 use std::sync::{Arc, Mutex};
@@ -23,10 +25,12 @@ use tokio::sync::{Semaphore, mpsc};
 
 use self::cursor::Position;
 pub(crate) use self::cursor::{Cursor, Shard};
-pub(crate) use self::page::Trouble;
+pub(crate) use self::page::{End, Trouble};
 
 /// Further questions get no answer, and are asked again for a later page.
 const MAX_WAITING_QUESTIONS: usize = 256;
+/// Further leavers get no answer, and ask another member.
+const MAX_WAITING_BEQUESTS: usize = 8;
 /// Further requests wait, since the answers for a page may take 3 MiB.
 const PAGES_AT_ONCE: usize = 16;
 
@@ -45,6 +49,8 @@ enum Aside {
     Answer(u64, Answer),
     /// There is a reader for so long.
     Wanted(Duration),
+    /// It is answered once it is on disk.
+    Bequest(u64, heirs::Bequest),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -92,12 +98,15 @@ impl Feed {
         let (to_keeper, questions) = mpsc::channel(MAX_WAITING_QUESTIONS);
         tokio::spawn(feed.clone().keep_list());
         tokio::spawn(feed.clone().answer(questions));
+        tokio::spawn(feed.clone().bequeath());
         tokio::spawn(feed.clone().hear(to_keeper));
         feed
     }
 
     async fn hear(self: Arc<Self>, to_keeper: mpsc::Sender<(NodeId, u64, Question)>) {
         let mut asides = (self.handle.asides(Topic::Feed)).expect("the feed is started once");
+        let (to_heir, bequests) = mpsc::channel(MAX_WAITING_BEQUESTS);
+        tokio::spawn(self.clone().inherit(bequests));
         while let Some((from, bytes)) = asides.recv().await {
             match postcard::from_bytes(&bytes) {
                 Ok(Aside::Question(call, question)) => {
@@ -110,6 +119,7 @@ impl Feed {
                     }
                 }
                 Ok(Aside::Wanted(rest)) => self.want_for(rest),
+                Ok(Aside::Bequest(call, bequest)) => _ = to_heir.try_send((from, call, bequest)),
                 Err(error) => tracing::debug!(?from, %error, "ignored an aside for the feed"),
             }
         }

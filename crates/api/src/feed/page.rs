@@ -1,21 +1,20 @@
 //! One page of the feed: asking the members, and choosing among what they name.
-//!
-//! Every owner lists a change, so a list that is lost or out of reach costs nothing. A reader has missed changes only if some
-//! partition has no owner left whose list it can read without a gap.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use cartwheel_causal::Row;
-use cartwheel_protocol::{Fate, Node};
-use cartwheel_ring::{Awaits, Key, NodeId, Partition, Phase};
-use cartwheel_runtime::Stopped;
+use cartwheel_causal::{Row, Timestamp};
+use cartwheel_protocol::{Fate, Level, Node};
+use cartwheel_ring::{Awaits, Key, NodeId, Phase};
+use cartwheel_runtime::{Stopped, clock};
 use foldhash::HashMap;
 use itertools::Itertools;
 use tokio::sync::{SemaphorePermit, mpsc};
 use tokio::time::{Instant, timeout_at};
 
-use super::cursor::{Progress, Standing};
+use super::cursor::{Progress, Standing, short_name};
+use super::losses::{self, Losses, Tally};
 use super::{Answer, Aside, Change, Cursor, Feed, Question, Shard, Start};
 
 const MEMBERS_PER_PAGE: usize = 48;
@@ -54,10 +53,14 @@ pub(crate) struct Page {
 
 pub(crate) struct Named {
     pub key: Key,
-    /// Some copy has become empty. If none has and a read finds it so, a later page says why.
-    pub has_ended: bool,
-    /// What it held, if its last end was an expiry.
-    pub expired: Option<Row>,
+    /// How its copies have become empty.
+    ends: Vec<Fate>,
+}
+
+pub(crate) enum End {
+    Emptied,
+    /// With what it held.
+    Expired(Arc<Row>),
 }
 
 /// The members, as this node knows them.
@@ -68,15 +71,27 @@ struct Roster {
     away: BTreeSet<NodeId>,
     /// They own nothing any more.
     leaving: BTreeSet<NodeId>,
-    gone: BTreeSet<NodeId>,
+    /// Those that the cursor still has, each with its data center.
+    gone: BTreeMap<NodeId, (String, Tally)>,
+    tallies: BTreeMap<String, Tally>,
+    /// Leavers pass on their lists.
+    has_heirs: bool,
 }
 
 impl Roster {
-    fn of(node: &Node) -> Self {
-        let mut roster = Self::default();
+    fn of(node: &Node, known: &[NodeId], has_heirs: bool) -> Self {
+        let mut roster = Self {
+            tallies: losses::tallies(node.members()),
+            has_heirs,
+            ..Self::default()
+        };
         for (id, member) in node.members().all() {
             if member.phase.is_gone() {
-                roster.gone.insert(id);
+                if known.binary_search(&id).is_ok() {
+                    roster
+                        .gone
+                        .insert(id, (member.dc.clone(), Tally::of_departure(member)));
+                }
                 continue;
             }
             let owns_nothing = member.phase == Phase::Leaving && member.awaits == Awaits::NOBODY;
@@ -87,17 +102,113 @@ impl Roster {
         (roster.present).sort_by_cached_key(|id| (node.ring().number_of(*id), *id));
         roster
     }
+
+    fn in_reach(&self) -> impl Iterator<Item = NodeId> {
+        self.present
+            .iter()
+            .copied()
+            .filter(|id| !self.away.contains(id))
+    }
+
+    fn behind(&self, cursor: &Cursor) -> impl Iterator<Item = NodeId> {
+        self.in_reach().filter(|id| {
+            cursor
+                .lists
+                .get(id)
+                .is_none_or(|it| it.standing == Standing::Behind)
+        })
+    }
+
+    fn groups(&self) -> usize {
+        self.present.len().div_ceil(MEMBERS_PER_PAGE).max(1)
+    }
+
+    fn begin_round(&mut self, cursor: &mut Cursor, heads: &BTreeMap<NodeId, Answer>) {
+        self.away
+            .extend(self.present.iter().filter(|id| !heads.contains_key(id)));
+        for (member, progress) in &mut cursor.lists {
+            let is_finishing =
+                self.leaving.contains(member) && progress.standing != Standing::Finished;
+            if heads
+                .get(member)
+                .is_some_and(|it| it.reached != progress.position || is_finishing)
+            {
+                progress.standing = Standing::Behind;
+            }
+        }
+    }
+
+    fn end_round(&self, cursor: &mut Cursor) {
+        cursor.read_until = cursor.round_began.take().filter(|_| self.has_heirs);
+        cursor.tallies.clone_from(&self.tallies);
+        cursor.departed.clear();
+        cursor.arrived.clear();
+        cursor.lists.values_mut().for_each(|it| it.has_gap = false);
+        // Else the owners that did list a change may yet lose it unread.
+        if self.away.len() < 2 {
+            cursor.incomplete.clear();
+        }
+    }
 }
 
 impl Feed {
+    async fn roster(&self, cursor: &Cursor) -> Result<Roster, Stopped> {
+        let known = Vec::from_iter(cursor.lists.keys().copied());
+        let has_heirs = self.handle.level().of_protocol() >= Level::V12;
+        self.handle
+            .with_node(move |node, _| Roster::of(node, &known, has_heirs))
+            .await
+    }
+
+    /// Asks every member in reach only where its list ends.
+    async fn heads(
+        &self,
+        roster: &Roster,
+        shard: Shard,
+        patience: Duration,
+    ) -> BTreeMap<NodeId, Answer> {
+        let (from, limit) = (Start::Now, 1);
+        let questions = roster
+            .in_reach()
+            .map(|id| (id, Question { from, shard, limit }));
+        self.call(questions.collect(), Aside::Question, patience)
+            .await
+    }
+
+    /// Begins a round, unless one is under way.
+    async fn members_to_ask(&self, cursor: &mut Cursor, roster: &mut Roster) -> Vec<NodeId> {
+        let begins = cursor.round_began.is_none();
+        cursor.round_began.get_or_insert_with(clock::timestamp);
+        if begins && roster.groups() > 1 {
+            let heads = self.heads(roster, cursor.shard, PATIENCE).await;
+            roster.begin_round(cursor, &heads);
+            let behind = Vec::from_iter(roster.behind(cursor));
+            if (1..=MEMBERS_PER_PAGE).contains(&behind.len()) {
+                return behind;
+            }
+        }
+        let group = usize::from(cursor.turn) % roster.groups();
+        cursor.turn = group as u16 + 1;
+        let group = roster
+            .present
+            .chunks(MEMBERS_PER_PAGE)
+            .nth(group)
+            .unwrap_or_default();
+        group
+            .iter()
+            .copied()
+            .filter(|id| !roster.away.contains(id))
+            .collect()
+    }
+
     /// A cursor for the changes from now on.
     pub(crate) async fn begin(&self, shard: Shard) -> Result<Cursor, Trouble> {
         let _turn = self.pages.acquire().await;
-        let roster = self.handle.with_node(|node, _| Roster::of(node)).await?;
-        let (from, limit, mut cursor) = (Start::Now, 1, Cursor::new(shard));
-        let asked = roster.present.iter().filter(|id| !roster.away.contains(id));
-        let questions = Vec::from_iter(asked.map(|id| (*id, Question { from, shard, limit })));
-        for (member, answer) in self.ask(questions, FIRST_PATIENCE).await {
+        let mut cursor = Cursor::new(shard);
+        let roster = self.roster(&cursor).await?;
+        cursor.round_began = Some(clock::timestamp());
+        roster.end_round(&mut cursor);
+        for (member, answer) in self.heads(&roster, shard, FIRST_PATIENCE).await {
             let progress = Progress {
                 position: answer.reached,
                 standing: Standing::Drained,
@@ -120,13 +231,21 @@ impl Feed {
         limit: usize,
     ) -> Result<Gathered<'_>, Trouble> {
         let turn = self.pages.acquire().await.or(Err(Stopped))?;
-        let mut roster = self.handle.with_node(|node, _| Roster::of(node)).await?;
-        let groups = roster.present.len().div_ceil(MEMBERS_PER_PAGE).max(1);
-        let group = usize::from(cursor.turn) % groups;
-        cursor.turn = group as u16 + 1;
-        let asked = roster.present.chunks(MEMBERS_PER_PAGE).nth(group);
-        let mut asked = asked.unwrap_or_default().to_vec();
-        asked.retain(|id| !roster.away.contains(id));
+        let mut roster = self.roster(&cursor).await?;
+        let departed_before = cursor.departed.len();
+        for (member, (dc, tally)) in &roster.gone {
+            cursor
+                .tallies
+                .entry(dc.clone())
+                .and_modify(|it| it.add(*tally));
+            let standing = cursor.lists.remove(member).map(|it| it.standing);
+            (cursor.departed).extend((standing != Some(Standing::Finished)).then_some(member));
+            // Its heir may have been drained before it inherited.
+            cursor
+                .round_began
+                .take_if(|_| standing == Some(Standing::Behind));
+        }
+        let asked = self.members_to_ask(&mut cursor, &mut roster).await;
 
         let replicas = self
             .handle
@@ -139,19 +258,20 @@ impl Feed {
             limit: 2 * share + 16,
         };
         let questions = Vec::from_iter(asked.iter().map(|id| (*id, question(id))));
-        let answers = self.ask(questions, PATIENCE).await;
+        let answers = self.call(questions, Aside::Question, PATIENCE).await;
         (roster.away).extend(asked.iter().filter(|id| !answers.contains_key(id)));
 
-        let departed_before = cursor.departed.len();
-        for (member, progress) in cursor
-            .lists
-            .extract_if(.., |id, _| roster.gone.contains(id))
-        {
-            (cursor.departed).extend((progress.standing != Standing::Finished).then_some(member));
+        let mut is_worse = cursor.departed.len() > departed_before
+            || cursor.tallies != roster.tallies
+            || !(cursor.departed.is_empty() || self.heirs_have_all(&cursor));
+        for (member, answer) in &answers {
+            if answer.changes.iter().any(|it| it.fate == Fate::Unlisted) {
+                is_worse |= cursor.incomplete.insert(short_name(*member));
+            }
         }
         let gaps = answers.iter().filter(|it| it.1.has_gap);
         let mut gaps = BTreeSet::from_iter(gaps.map(|it| *it.0));
-        if !gaps.is_empty() || cursor.departed.len() > departed_before {
+        if !gaps.is_empty() || is_worse {
             gaps.extend(cursor.lists.iter().filter(|it| it.1.has_gap).map(|it| it.0));
             if self.has_missed(&cursor, gaps, roster.away.clone()).await? {
                 return Err(Trouble::TooFarBehind);
@@ -165,41 +285,35 @@ impl Feed {
         })
     }
 
+    fn heirs_have_all(&self, cursor: &Cursor) -> bool {
+        let age = |it: Timestamp| Duration::from_millis(clock::timestamp().0.saturating_sub(it.0));
+        cursor
+            .read_until
+            .is_some_and(|it| age(it) < self.retention())
+    }
+
     async fn has_missed(
         &self,
         cursor: &Cursor,
         gaps: BTreeSet<NodeId>,
-        mut away: BTreeSet<NodeId>,
+        away: BTreeSet<NodeId>,
     ) -> Result<bool, Stopped> {
-        let cursor = cursor.clone();
+        let losses = Losses {
+            heirs_have_all: self.heirs_have_all(cursor),
+            cursor: cursor.clone(),
+            gaps,
+            away,
+        };
         let judge = move |node: &mut Node, _| {
-            let members = node.members().present().map(|(id, it)| (id, &it.dc));
-            let is_whole = |id: &NodeId| !gaps.contains(id) && !away.contains(id);
-            away.extend(cursor.newcomers_without_a_past(members, is_whole));
-            let (shard, departed) = (cursor.shard, cursor.departed);
-            let (layout, datacenters) = (node.layout(), node.ring().datacenters());
-            // Nothing says any more what those owned, so it may have been anything in their data centers.
-            let departures = (departed.iter())
-                .filter_map(|id| datacenters.index_of(&node.members().get(*id)?.dc))
-                .counts();
-            let is_lost = |partition: Partition| {
-                let (mut has_gap, mut has_list) = (!departed.is_empty(), false);
-                for dc in 0..datacenters.names().len() {
-                    let owners = || node.ring().owners_in(dc, partition);
-                    let whole = owners().filter(|it| !gaps.contains(it) && !away.contains(it));
-                    has_list |= whole.count() > departures.get(&dc).copied().unwrap_or(0);
-                    has_gap |= owners().any(|it| gaps.contains(&it));
-                }
-                has_gap && !has_list
-            };
-            (layout.all_partitions().filter(|it| shard.has(*it))).any(is_lost)
+            losses.cost_a_change(node.layout(), node.members(), node.ring())
         };
         self.handle.with_node(judge).await
     }
 
-    async fn ask(
+    pub(super) async fn call<T>(
         &self,
-        questions: Vec<(NodeId, Question)>,
+        questions: Vec<(NodeId, T)>,
+        aside: fn(u64, T) -> Aside,
         patience: Duration,
     ) -> BTreeMap<NodeId, Answer> {
         let (call, count, deadline) = (rand::random(), questions.len(), Instant::now() + patience);
@@ -210,7 +324,7 @@ impl Feed {
             calls.insert(call, sender);
         }
         for (member, question) in questions {
-            self.send(member, &Aside::Question(call, question));
+            self.send(member, &aside(call, question));
         }
         let mut answers = BTreeMap::new();
         while answers.len() < count
@@ -231,13 +345,20 @@ impl Gathered<'_> {
             .map(|(list, it)| it.changes.iter().zip(0..).map(move |it| (it, list)));
         for ((change, number), list) in lists.kmerge_by(|a, b| a.0.0.time < b.0.0.time) {
             let Change { key, fate, .. } = change;
-            if number == taken[list] && (carts.len() < limit || places.contains_key(key)) {
+            if number == taken[list] && *fate == Fate::Unlisted {
+                taken[list] += 1;
+            } else if number == taken[list] && (carts.len() < limit || places.contains_key(key)) {
                 taken[list] += 1;
                 let place = *places.entry(key).or_insert(carts.len());
                 if place == carts.len() {
-                    carts.push(Named::new(key));
+                    carts.push(Named {
+                        key: key.clone(),
+                        ends: Vec::new(),
+                    });
                 }
-                carts[place].take_in(fate);
+                carts[place]
+                    .ends
+                    .extend((*fate != Fate::Written).then(|| fate.clone()));
             }
         }
 
@@ -250,6 +371,16 @@ impl Gathered<'_> {
                 ([], _) => (answer.began, Standing::Behind),
                 ([.., last], _) => (last.position, Standing::Behind),
             };
+            // Busy members that are asked in turns are never all drained at once.
+            let was_drained = roster.groups() > 1
+                && cursor
+                    .lists
+                    .get(member)
+                    .is_some_and(|it| it.standing != Standing::Behind);
+            let standing = match standing {
+                Standing::Behind if was_drained && !answer.has_gap => Standing::Drained,
+                standing => standing,
+            };
             let progress = Progress {
                 position,
                 standing,
@@ -259,15 +390,9 @@ impl Gathered<'_> {
                 cursor.arrived.push(*member);
             }
         }
-        let is_drained =
-            |id| (cursor.lists.get(id)).is_some_and(|it| it.standing != Standing::Behind);
-        let is_caught_up = (roster.present.iter())
-            .all(|id| is_drained(id) || roster.away.contains(id))
-            && !self.answers.is_empty();
+        let is_caught_up = roster.behind(&cursor).next().is_none() && !self.answers.is_empty();
         if is_caught_up {
-            cursor.departed.clear();
-            cursor.arrived.clear();
-            cursor.lists.values_mut().for_each(|it| it.has_gap = false);
+            roster.end_round(&mut cursor);
         }
         Page {
             carts,
@@ -278,23 +403,84 @@ impl Gathered<'_> {
 }
 
 impl Named {
-    fn new(key: &Key) -> Self {
-        Self {
-            key: key.clone(),
-            has_ended: false,
-            expired: None,
-        }
+    /// Why a read has found the cart empty. `None` if another page says so.
+    pub fn end(&self, found: &Row) -> Option<End> {
+        let ends = self.ends.iter().filter(|it| it.explains(found));
+        ends.fold(None, |end, fate| {
+            Some(match (end, fate.last_lines()) {
+                (_, None) => End::Emptied,
+                // A copy may have lacked a line when it was destroyed.
+                (Some(End::Expired(other)), Some(last))
+                    if last.live_beyond(&other).is_empty()
+                        && !other.live_beyond(&last).is_empty() =>
+                {
+                    End::Expired(other)
+                }
+                (_, Some(last)) => End::Expired(last.into()),
+            })
+        })
     }
+}
 
-    fn take_in(&mut self, fate: &Fate) {
-        self.expired = match fate {
-            Fate::Written => return,
-            Fate::Emptied => None,
-            Fate::Expired(copy) => {
-                let copies = Row::decode(copy).into_iter().chain(self.expired.take());
-                copies.reduce(|a, b| a.merge(&b))
+#[cfg(test)]
+mod tests {
+    use super::super::cursor::Position;
+    use super::*;
+
+    const LAST: u64 = MEMBERS_PER_PAGE as u64;
+
+    /// Those of drained members. The last has lost its list.
+    fn answers(members: impl Iterator<Item = u64>) -> BTreeMap<NodeId, Answer> {
+        let answer = |has_gap: bool| {
+            let head = Position {
+                place: 0,
+                name: has_gap.into(),
+                taken: u8::MAX,
+            };
+            Answer {
+                has_gap,
+                began: head,
+                changes: Vec::new(),
+                reached: head,
+                is_drained: true,
             }
         };
-        self.has_ended = true;
+        members.map(|id| (NodeId(id), answer(id == LAST))).collect()
+    }
+
+    #[test]
+    fn a_reader_has_not_caught_up_and_keeps_its_gaps_until_every_group_is_drained() {
+        let (pages, mut cursor) = (
+            tokio::sync::Semaphore::new(1),
+            Cursor::new(Shard { number: 0, of: 1 }),
+        );
+        let roster = || Roster {
+            present: (0..=LAST).map(NodeId).collect(),
+            ..Roster::default()
+        };
+        let (position, standing) = (answers(0..1)[&NodeId(0)].reached, Standing::Drained);
+        for id in 0..=LAST {
+            cursor.lists.insert(
+                NodeId(id),
+                Progress {
+                    position,
+                    standing,
+                    has_gap: id == 0,
+                },
+            );
+        }
+        let page = |cursor, answers| {
+            Gathered {
+                cursor,
+                answers,
+                roster: roster(),
+                _turn: pages.try_acquire().unwrap(),
+            }
+            .page(1)
+        };
+        roster().begin_round(&mut cursor, &answers(0..=LAST));
+        let first = page(cursor, answers(0..LAST));
+        assert!(!first.is_caught_up && first.cursor.lists[&NodeId(0)].has_gap);
+        assert!(page(first.cursor, answers(LAST..=LAST)).is_caught_up);
     }
 }

@@ -14,7 +14,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{Cart, Problem, Reservation};
 use crate::check::Wrong;
-use crate::feed::{Cursor, Shard, Trouble};
+use crate::feed::{Cursor, End, Shard, Trouble};
 use crate::listener::Shared;
 use crate::store::{Failure, Store};
 
@@ -126,13 +126,13 @@ pub async fn read_changes(
     };
     let mut states = Vec::new();
     for (named, mut found) in page.carts.into_iter().zip(found) {
-        let cause = match named.expired {
+        let cause = match named.end(&found.decoded) {
             _ if found.decoded.key_type().is_some() => Cause::Write,
-            Some(last) => {
-                found.decoded = Arc::new(last);
+            Some(End::Expired(last)) => {
+                found.decoded = last;
                 Cause::Expiry
             }
-            None if named.has_ended => Cause::Delete,
+            Some(End::Emptied) => Cause::Delete,
             None => continue,
         };
         states.push((named.key, cause, found));

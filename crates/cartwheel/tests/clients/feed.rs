@@ -126,6 +126,69 @@ fn a_cursor_outlasts_a_split_a_power_cut_and_joins_that_its_reader_never_saw() -
     reader.follow(&mut cluster, "central-2", &wanted)
 }
 
+/// Runs a command for each of twenty carts, and gives what the feed should then say of them.
+fn for_each_cart(cluster: &Cluster, command: &str, told: &Value) -> Result<Value> {
+    let carts = (0..20).map(|number| format!("cart-{number}"));
+    let mut redis = redis(cluster)?;
+    for cart in carts.clone() {
+        redis.call(&command.replace("KEY", &cart))?;
+    }
+    Ok(carts.map(|it| (it, told.clone())).collect())
+}
+
+#[test]
+fn a_cursor_outlasts_leaves_in_every_data_center_and_gets_what_only_the_leavers_listed()
+-> Result<()> {
+    let mut cluster = three_nodes()?;
+    let mut reader = Reader::begin(&mut cluster, "")?;
+    let filled = for_each_cart(&cluster, "HSET KEY mug 1", &json!(["write", {"mug": 1}]))?;
+    reader.follow(&mut cluster, NODE, &filled)?;
+    let emptied = for_each_cart(&cluster, "DEL KEY", &json!(["delete", {}]))?;
+    // The reader never hears of the second generation.
+    for generation in [1, 2] {
+        for dc in ["east", "central", "west"] {
+            cluster.join(dc)?;
+        }
+        cluster.settle()?;
+        for dc in ["east", "central", "west"] {
+            cluster.leave(&format!("{dc}-{generation}"))?;
+        }
+        cluster.settle()?;
+    }
+    reader.follow(&mut cluster, "east-3", &emptied)
+}
+
+#[test]
+fn an_owner_that_missed_a_checkout_does_not_stand_for_the_lost_lists_that_had_it() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let mut reader = Reader::begin(&mut cluster, "")?;
+    cluster.kill("west-1")?;
+    let filled = for_each_cart(&cluster, "HSET KEY mug 1", &json!(["write", {"mug": 1}]))?;
+    reader.follow(&mut cluster, NODE, &filled)?;
+    for_each_cart(&cluster, "DEL KEY", &Value::Null)?;
+    // No queue is left with the writes themselves.
+    cluster.kill("east-1")?;
+    cluster.kill("central-1")?;
+    cluster.restart_all(&cluster.names())?;
+    cluster.settle()?;
+    for node in ["east-1", "central-1"] {
+        cluster.kill(node)?;
+        cluster.replace(node)?;
+        cluster.settle()?;
+    }
+    cluster.wait_for("a 410", |cluster| {
+        let answer = cluster
+            .client("west-1")
+            .get(&format!("/v1/changes?cursor={}", reader.cursor))?;
+        ensure!(
+            answer.status == 410,
+            "{}",
+            String::from_utf8_lossy(&answer.body)
+        );
+        Ok(())
+    })
+}
+
 #[test]
 fn readers_that_share_the_partitions_get_each_later_cart_once_between_them() -> Result<()> {
     let mut cluster = one_node(&[])?;

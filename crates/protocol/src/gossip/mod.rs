@@ -734,6 +734,9 @@ impl Gossip {
             return;
         }
         if phase == Phase::Leaving {
+            if local.store.feed.awaits_an_heir() {
+                return;
+            }
             self.announce(
                 local,
                 Member {

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use cartwheel_causal::Timestamp;
-use cartwheel_ring::NodeId;
+use cartwheel_ring::{Key, NodeId, Phase};
 
 use super::Node;
 use crate::membership::ping;
-use crate::{FeedLog, Time};
+use crate::{Fate, FeedLog, Level, Time};
 
 impl Node {
     /// Pings a member, unless it owes an answer already.
@@ -28,11 +28,13 @@ impl Node {
         &self.local.store.feed
     }
 
-    /// Tells the feed's log whether this node is still moving in. Call it now and then.
+    /// Tells the feed's log whether this node is still moving in, and the settings. Call it now and then.
     pub fn review_feed(&mut self) -> &FeedLog {
         let all = self.layout().all_partitions();
         let mut states = all.map(|it| self.local.partitions.of(it));
         self.local.store.feed.has_moved_in = states.all(|it| !it.is_owner || it.has_moved_in());
+        self.local.store.feed.is_at_v12 = self.local.settings.level >= Level::V12;
+        self.local.store.feed.retention = self.local.settings.erase_within / 8;
         self.feed()
     }
 
@@ -44,6 +46,25 @@ impl Node {
     /// Has the feed's log kept on disk, from this place on.
     pub fn keep_feed_from(&mut self, place: u64, wanted_until: Timestamp) {
         self.local.store.keep_feed_from(place, wanted_until);
+    }
+
+    /// Adds a leaver's changes to the feed's log. They are on disk once its extent ends after the place that this returns.
+    pub fn inherit_feed(&mut self, changes: Vec<(Timestamp, Key, Fate)>) -> Option<u64> {
+        let is_staying = self.local.phase() == Phase::Active;
+        is_staying.then(|| self.local.store.inherit_feed(changes))?
+    }
+
+    /// The places in the feed's log that this node must pass on before it can leave. `None` unless it is leaving.
+    pub fn feed_to_bequeath(&self) -> Option<std::ops::Range<u64>> {
+        let (feed, extent) = (self.feed(), self.feed().extent()?);
+        let is_due = self.local.phase() == Phase::Leaving && feed.awaits_an_heir();
+        Some(feed.bequeathed_until.max(extent.start)..extent.end)
+            .filter(|it| is_due && !it.is_empty())
+    }
+
+    /// Another member has the changes before this place in the feed's log.
+    pub fn bequeathed_feed_until(&mut self, place: u64) {
+        self.local.store.feed.bequeathed_until = place;
     }
 
     pub fn end_feed(&mut self) {

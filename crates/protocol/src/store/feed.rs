@@ -5,30 +5,25 @@
 //!
 //! An entry's place says how many bytes came before it. It has its commit's name, which no older or newer disk has used.
 
+mod fate;
+#[cfg(test)]
+mod stories;
+
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_causal::{Row, Timestamp};
 use cartwheel_disk::{Disk, DiskError, Edit};
-use cartwheel_expiry::records::{Lapse, Record};
 use cartwheel_ring::{Key, Space};
 use serde::{Deserialize, Serialize};
 
+pub use self::fate::Fate;
 use super::{Store, StoreUnavailable, layout};
-use crate::expiry::{shown_expiries, unexpired};
 
 const CHANGES_PER_ENTRY: usize = 64;
 /// What a new process keeps in memory, until it hears whether there is a reader. With more, its log begins with a gap.
 const MAX_HELD_BYTES: usize = 4 << 20;
-
-/// What became of a cart in one copy.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Fate {
-    Written,
-    Emptied,
-    /// With the encoded row that has its last lines.
-    Expired(Bytes),
-}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FeedEntry {
@@ -64,6 +59,11 @@ pub struct FeedLog {
     pub(crate) clock: Timestamp,
     /// The rows that a new owner copies are no news.
     pub(crate) has_moved_in: bool,
+    pub(crate) is_at_v12: bool,
+    /// How long a change is kept.
+    pub(crate) retention: Duration,
+    /// This node is leaving, and another has the changes before this place.
+    pub(crate) bequeathed_until: u64,
 }
 
 impl FeedLog {
@@ -74,6 +74,12 @@ impl FeedLog {
 
     pub fn is_recording(&self) -> bool {
         self.written.is_some()
+    }
+
+    /// Whether changes would be lost if this node left now.
+    pub fn awaits_an_heir(&self) -> bool {
+        let has_more = |it: FeedExtent| self.bequeathed_until < it.end || !self.filling.is_empty();
+        self.is_at_v12 && self.written.is_some_and(has_more)
     }
 
     /// Begins or ends keeping changes in memory. Recording then begins with those.
@@ -88,11 +94,11 @@ impl FeedLog {
         (self.is_recording() || self.held_bytes.is_some()) && (self.has_moved_in || !is_copied)
     }
 
-    /// `came_named` says that the change itself had the key's name, as every write has.
-    pub(super) fn note(&mut self, key: &Key, came_named: bool, old: &Row, new: &Row) {
-        let is_cart = key.has_name() && key.space() == Space::Cart;
-        let Some(fate) = is_cart.then(|| Fate::of(old, new, came_named)).flatten() else {
-            return;
+    fn note(&mut self, key: &Key, fate: Fate) {
+        let fate = match if key.has_name() { fate } else { Fate::Unlisted } {
+            Fate::Ended(_) if !self.is_at_v12 => Fate::Emptied,
+            Fate::Unlisted if !self.is_at_v12 => return,
+            fate => fate,
         };
         let bytes = size_of::<(Key, Fate)>() + key.name().len() + fate.bytes();
         self.filling.push((key.clone(), fate));
@@ -109,6 +115,7 @@ impl FeedLog {
             return;
         };
         self.filling.dedup();
+        let is_bequeathed = self.bequeathed_until == extent.end && self.filling.is_empty();
         let mut rest = std::mem::take(&mut self.filling).into_iter();
         while std::mem::take(&mut self.owes_an_entry) || rest.len() > 0 {
             let value = encode(&FeedEntry {
@@ -120,6 +127,9 @@ impl FeedLog {
             extent.head = (extent.end, name);
             extent.end += (key.len() + value.len()) as u64;
             edits.push(Edit::Put { key, value });
+        }
+        if is_bequeathed {
+            self.bequeathed_until = extent.end;
         }
         let (key, value) = (Bytes::from_static(&[layout::FEED]), encode(extent));
         edits.push(Edit::Put { key, value });
@@ -136,35 +146,48 @@ fn encode(value: &impl Serialize) -> Bytes {
     encoded.expect("it can be written to memory").into()
 }
 
+/// Remarks are filed by periods of the length of the retention, and those of the last two are kept.
+fn period(time: Timestamp, retention: Duration) -> u64 {
+    time.0 / (retention.as_millis() as u64).max(1)
+}
+
 impl Fate {
-    fn of(old: &Row, new: &Row, came_named: bool) -> Option<Self> {
-        let shows = |row: &Row| match shown_expiries(row) {
-            Some(_) => unexpired(row).key_type().is_some(),
-            None => row.hiding_moves().key_type().is_some(),
-        };
-        if shows(new) {
-            return Some(Self::Written);
-        }
-        let expired = |row: &Row| {
-            let row = row.hiding_moves();
-            row.key_type().map(|_| Self::Expired(row.encode().into()))
-        };
-        // A copy that lacks some of the last lines leaves an expiry to the others.
-        if let Some(hidden) = expired(new) {
-            let has_all = Lapse::all_in(new).all(|(_, it)| it.hidden.without(new).is_empty());
-            return has_all.then_some(hidden);
-        }
-        if shown_expiries(new).is_some_and(|expiries| !old.covers(&expiries)) {
-            return expired(old).filter(|_| came_named || new.seen().without(old).is_empty());
-        }
-        (shows(old) || old.is_empty()).then_some(Self::Emptied)
+    /// The change that a [`Self::Inherited`] stands for, unless it is too old. It waits for the device.
+    pub fn inherited(
+        disk: &dyn Disk,
+        time: Timestamp,
+        number: u64,
+    ) -> Result<Option<(Key, Self)>, DiskError> {
+        let stored = disk.get(&layout::feed_inherited(time.0, number))?;
+        let damage = |_| DiskError::Damaged("a change of the feed cannot be decoded".into());
+        stored
+            .map(|it| postcard::from_bytes(&it).map_err(damage))
+            .transpose()
     }
 
-    pub fn bytes(&self) -> usize {
-        match self {
-            Self::Written | Self::Emptied => 0,
-            Self::Expired(row) => row.len(),
+    /// What a reader is to hear of a listed change, given what the copy has learnt since. It waits for the device.
+    pub fn as_known_on(
+        self,
+        disk: &dyn Disk,
+        nameless: &Key,
+        now: Timestamp,
+        retention: Duration,
+    ) -> Result<Option<Self>, DiskError> {
+        let mut fate = Some(self);
+        if matches!(fate, Some(Self::Expired(_))) {
+            let last = period(now, retention);
+            for period in last.saturating_sub(1)..=last {
+                let [from, until] = [&[][..], &[u8::MAX]]
+                    .map(|it| layout::feed_remark(period, nameless.as_bytes(), it));
+                disk.scan(&from, &until, &mut |_, value| {
+                    if let Ok(remark) = postcard::from_bytes(value) {
+                        fate = fate.take().and_then(|it| it.amended_by(&remark));
+                    }
+                    ControlFlow::Continue(())
+                })?;
+            }
         }
+        Ok(fate)
     }
 }
 
@@ -189,6 +212,50 @@ impl FeedEntry {
 }
 
 impl Store {
+    /// `came_named` says that the change itself had the key's name, as every write has.
+    pub(super) fn list_change(&mut self, key: &Key, came_named: bool, old: &Row, new: &Row) {
+        if key.space() != Space::Cart {
+            return;
+        }
+        let (fate, remark) = Fate::of(old, new, came_named);
+        if let Some(fate) = fate {
+            self.feed.note(key, fate);
+        }
+        if let Some(remark) = remark.filter(|_| self.feed.is_recording()) {
+            let (period, nameless) = (
+                period(self.feed.clock, self.feed.retention),
+                self.layout.nameless(key),
+            );
+            // The weight differs after each change.
+            let number = [&[0][..], &new.weight().to_be_bytes()].concat();
+            self.staging.set(
+                layout::feed_remark(period, nameless.as_bytes(), &number),
+                Some(encode(&remark)),
+            );
+        }
+    }
+
+    pub fn inherit_feed(&mut self, changes: Vec<(Timestamp, Key, Fate)>) -> Option<u64> {
+        let end = self.feed.written?.end;
+        for (time, key, fate) in changes {
+            // Each change takes more than one place, so no number comes twice.
+            let (time, number) = (
+                time.min(self.feed.clock),
+                end + self.feed.filling.len() as u64,
+            );
+            self.feed
+                .filling
+                .push((self.layout.nameless(&key), Fate::Inherited(time, number)));
+            self.staging.set(
+                layout::feed_inherited(time.0, number),
+                Some(encode(&(key, fate))),
+            );
+        }
+        self.feed.owes_an_entry = true;
+        self.force_batch();
+        Some(end)
+    }
+
     /// A salvaged log may have holes, so it begins again.
     pub(super) fn restore_feed(&mut self, is_salvaged: bool) -> Result<(), StoreUnavailable> {
         if is_salvaged {
@@ -216,13 +283,31 @@ impl Store {
             let from = std::mem::replace(&mut extent.start, place);
             (self.staging).drop_range(layout::feed_entry(from), layout::feed_entry(place));
             extent.is_whole = false;
+            let kept = period(self.feed.clock, self.feed.retention).saturating_sub(1);
+            let [from, until] = [0, kept.max(1)].map(|it| layout::feed_remark(it, &[], &[]));
+            self.staging.drop_range(from, until);
+        }
+        let since = self
+            .feed
+            .clock
+            .0
+            .saturating_sub(self.feed.retention.as_millis() as u64);
+        if self.feed.is_at_v12 {
+            (self.staging).drop_range(
+                layout::feed_inherited(0, 0),
+                layout::feed_inherited(since, 1),
+            );
         }
         self.feed.owes_an_entry = true;
         self.force_batch();
     }
 
     pub fn end_feed(&mut self) {
-        self.feed = FeedLog::default();
+        self.feed = FeedLog {
+            is_at_v12: self.feed.is_at_v12,
+            retention: self.feed.retention,
+            ..FeedLog::default()
+        };
         (self.staging).drop_range(vec![layout::FEED].into(), vec![layout::FEED + 1].into());
     }
 }
@@ -233,9 +318,9 @@ mod tests {
     use crate::store::memory::Memory;
 
     fn write(store: &mut Store, name: &str) {
-        let (key, nothing) = (Key::new(Space::Cart, name.as_bytes()), Row::default());
+        let key = Key::new(Space::Cart, name.as_bytes());
         if store.feed.wants(false) {
-            store.feed.note(&key.unwrap(), true, &nothing, &nothing);
+            store.feed.note(&key.unwrap(), Fate::Emptied);
         }
     }
 

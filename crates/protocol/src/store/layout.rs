@@ -3,6 +3,8 @@
 //! ```text
 //! 'a'                                          1, until the leaves that an audit grew are all stored
 //! 'b'                                          the extent of the change feed's entries, while it has a reader
+//! 'b' 0xfe time number                         a change that a leaver has passed on to the feed
+//! 'b' 0xff period nameless-key number          what this copy has learnt about an expiry since the feed listed it
 //! 'b' place:8                                  one of those
 //! 'c' place:8                                  a commit in the log of changed keys
 //! 'd' due:8 partition:2 hash:12                a cart that falls due then
@@ -199,6 +201,14 @@ pub fn ownership(partition: Partition) -> Bytes {
 
 pub fn copy_note(partition: Partition) -> Bytes {
     join(COPY_NOTES, &[&partition.0.to_be_bytes()])
+}
+
+pub fn feed_inherited(time: u64, number: u64) -> Bytes {
+    join(FEED, &[&[0xfe], &time.to_be_bytes(), &number.to_be_bytes()])
+}
+
+pub fn feed_remark(period: u64, nameless: &[u8], number: &[u8]) -> Bytes {
+    join(FEED, &[&[u8::MAX], &period.to_be_bytes(), nameless, number])
 }
 
 pub fn feed_entry(place: u64) -> Bytes {
