@@ -37,7 +37,7 @@ The first build lost its word of the reader when all nodes restarted, so a later
 
 ## What is left
 
-- A leaver's list goes with it. A reader that is behind while a node leaves in every data center gets 410, even if their partitions differ, since nothing records what they owned.
+- A leaver's list went with it, until [leavers got heirs](bug-feed-lost-changes-with-nodes.md).
 - An expiry's contents are one copy's, or the merge of those on one page. Copies that differ when the sweep destroys them can each lack a line.
 - A reader that is far behind may get a cart once from each owner, if their clocks differ by more than a page.
 
