@@ -168,12 +168,13 @@ impl Merge {
         let client = memory.client();
         // A degraded read may miss the attempt's own claims.
         let mut claims = Row::default();
+        let [to_guest, to_cart] = [&self.guest, &self.cart].map(|it| own_writes.so_far(it));
         for _ in 0..MOST_READS {
             let carts = self.read(store, memory, attempt.has_claimed()).await?;
             let guest = &*carts.guest.decoded;
             // The writes are built on that read. Once the graft is made, the clearing must follow.
             client.ensure_present(guest)?;
-            own_writes.ensure_seen_in(&self.guest, guest)?;
+            own_writes.ensure_seen_in(&to_guest, guest)?;
             check_movable(guest, &self.terms)?;
             if attempt.reuses_a_key(guest) {
                 return Err(Refusal::IdempotencyKeyReused.into());
@@ -208,7 +209,7 @@ impl Merge {
                             .as_ref()
                             .filter(|it| !(it.degraded && self.strict));
                         let shopper = shopper.ok_or(Inexact::ShopperUnread)?;
-                        own_writes.ensure_seen_in(&self.cart, &shopper.decoded)?;
+                        own_writes.ensure_seen_in(&to_cart, &shopper.decoded)?;
                         attempt.is_degraded |= shopper.degraded;
                         graft = self.terms.fit(&graft, guest, &shopper.decoded);
                     }

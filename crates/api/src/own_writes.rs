@@ -238,9 +238,16 @@ impl<'a> OwnWrites<'a> {
         self.memory().is_all_in(key, read)
     }
 
-    /// Call before a write is built on a read.
-    pub fn ensure_seen_in(&self, key: &Key, read: &Row) -> Result<(), Failure> {
-        if self.are_all_in(key, read) {
+    /// Those to a key that have been saved by now.
+    pub fn so_far(&self, key: &Key) -> Vec<Row> {
+        let memory = self.memory();
+        let rows = memory.keys.get(key).into_iter().flat_map(Remembered::rows);
+        (rows.cloned().chain(memory.notes.dots_of(key, Among::All))).collect()
+    }
+
+    /// Call before a write is built on a read, with what had been saved [so far](Self::so_far) when its request began.
+    pub fn ensure_seen_in(&self, earlier: &[Row], read: &Row) -> Result<(), Failure> {
+        if earlier.iter().all(|it| read.covers(it)) {
             return Ok(());
         }
         self.limits.count(Rejection::ForgottenWrite);

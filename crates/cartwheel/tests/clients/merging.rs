@@ -702,3 +702,21 @@ fn a_merge_that_reuses_a_key_with_other_terms_is_refused() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_merge_is_not_refused_while_its_connection_writes_to_the_guest() -> Result<()> {
+    let cluster = three_nodes()?;
+    let mut redis = redis(&cluster)?;
+    for guest in 0..200 {
+        redis.say(&format!("HSET {guest} mug 1 note {}", "x".repeat(9000)))?;
+        redis.send(format!("CART.MERGE shopper-{guest} {guest}\r\n").as_bytes())?;
+        for pens in 1..=30 {
+            thread::sleep(Duration::from_micros(guest % 5 * 500));
+            redis.send(format!("HSET {guest} pen {pens}\r\n").as_bytes())?;
+        }
+        let reply = redis.receive()?.to_string();
+        assert!(!reply.contains("an earlier write"), "{reply}");
+        (0..30).try_for_each(|_| redis.receive().map(drop))?;
+    }
+    Ok(())
+}
