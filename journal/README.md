@@ -261,6 +261,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Wrong answers
 
+- [A merge was refused while its connection wrote to the guest](bug-merge-refused-on-a-shared-connection.md) (fixed): it now looks only for writes from before it began.
 - [Two checkouts both got the cart as its owner changed](bug-two-keepers-in-a-move.md) (fixed): the former keeper hands its turns over.
 - [A rolling change of R and W read stale](bug-rolling-change-of-quorums.md) (fixed): members tell each other their quorums.
 - [A bought item came back after an outage of a night](bug-receipts-age-in-a-long-outage.md) (fixed for up to 40 hours).
@@ -272,7 +273,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A gap in the change log let an old disk vote](bug-gap-in-the-change-log.md) (fixed): a dropped range now takes the batch's own entries.
 - [An owner showed both attempts after fetching from a stand-in](bug-backfill-without-receipts.md) (fixed): no row travels without its receipts.
 - [A retry brought back an item that a read had shown among many](bug-many-attempts-shown-from-memory.md) (fixed): such a read waits for the disk.
-- [A merge's retry took the next guest's line](bug-merge-retry-takes-a-later-line.md) (fixed): after the heal it goes back.
+- [A merge's retry took the next guest's line](bug-merge-retry-takes-a-later-line.md) (open): to give it back did more harm.
 - [A chain of merges kept a removed line](bug-second-merge-outruns-a-correction.md) (narrowed): a move from a split now stays open for 20 s longer.
 - [A line that was saved for later missed its removal](bug-saved-for-later-keeps-a-removed-line.md) (fixed): a move of some items no longer takes that for an emptying.
 - [A merge with `max` kept units that the guest had removed](bug-max-is-not-corrected.md) (fixed): a move now records what was not sent.

@@ -25,7 +25,7 @@ To refuse those merges would have been simpler, but fails logins in every split.
 
 ## Cost
 
-A line may stay in both carts until it is moved again. Giving new dots takes a few more rounds. A merge that is not degraded saves its last write on a majority, even with `w=1`.
+A line may stay in both carts until it is moved again. No move records such a line, so what `max` has added to it follows no removal (`a_degraded_merge_with_max_follows_a_removal`, expected to fail). Giving new dots takes a few more rounds. A merge that is not degraded saves its last write on a majority, even with `w=1`.
 
 ## Tests
 

@@ -17,6 +17,8 @@ Only what every attempt took is the request's, and a later retry gets just that.
 Two more things were needed. Attempts that each took one twin of a resent add took the same, but a row drops the alias of dead dots. So an owner that finds such twins stores their alias as one more record.
 And a later checkout used to end records after five minutes, even in a split. It now leaves 64 KiB of them to the sweep, which waits for the heal.
 
+A second independent test found two faults in this. A line that the other attempt had seen merged away was put back too, and so was what a decrement had taken. A record now names moved lines, and a lowered line returns only the difference.
+
 A strict `take` by default would have refused checkouts on the small side, and not helped where the first attempt was only slow.
 
 ## Cost

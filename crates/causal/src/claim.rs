@@ -353,7 +353,6 @@ impl Attempt {
             let record = Move::new(&self.guest, &self.shopper, lines, &earlier, now)
                 .dropping_only(&dropped)
                 .with(Notes {
-                    request: self.request(),
                     is_partial: self.terms.items.is_some() && self.are_removals_dated,
                     has_missed_an_owner: self.has_missed_an_owner,
                     is_on_majority: !self.is_degraded,

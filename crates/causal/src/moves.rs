@@ -29,7 +29,6 @@
 mod dates;
 mod doubles;
 mod record;
-mod retries;
 mod shortfall;
 
 use std::borrow::Cow;

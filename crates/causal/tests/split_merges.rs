@@ -919,6 +919,30 @@ fn a_line_that_was_saved_for_later_and_moved_back_counts_once_at_a_split_login()
 mod known_issues {
     use super::*;
 
+    #[test]
+    #[should_panic = "a removed unit came back"]
+    fn a_degraded_merge_with_max_follows_a_removal() {
+        let mut world = World::with_guest(&[add("mug", 3), add("pen", 1)]);
+        world.write(1, &[remove("mug")]);
+        let shown = Cart::default().write(9, &Row::default(), &[add("mug", 2)]);
+        world.sides[0].shoppers[ADA] = shown.clone();
+        let terms = Terms {
+            takes_larger: true,
+            ..Terms::default()
+        };
+        world.merge_on(
+            0,
+            ADA,
+            terms,
+            &Receiver {
+                shown,
+                is_degraded: true,
+                ..Receiver::default()
+            },
+        );
+        assert_eq!(quantities(&mut world)[0], 2, "a removed unit came back");
+    }
+
     /// The twin is superseded, and its line has gone. A context cannot tell that from a line.
     #[test]
     #[should_panic = "the shopper has lost the hat"]

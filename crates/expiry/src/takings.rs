@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cartwheel_causal::{Assignment, Change, Row, Span, TAKINGS_FIELD, Timestamp};
+use cartwheel_causal::{Assignment, Change, MOVES_FIELD, Row, Span, TAKINGS_FIELD, Timestamp};
 
 use super::records::later;
 use super::timeline::common;
@@ -43,6 +43,12 @@ impl<'a> Taking<'a> {
             field: TAKINGS_FIELD.into(),
             value: encode(request, lines, later(now, KEPT_FOR)).into(),
         }
+    }
+
+    /// What to record of the lines that a read of `cart` shows. It names those that a merge has moved, so that they are not put back.
+    pub fn beside_moves(lines: &Row, cart: &Row) -> Row {
+        let moved = cart.hidden_by_moves().unwrap_or_default();
+        lines.merge(&moved.superseded_in(MOVES_FIELD))
     }
 
     /// What to store with new `aliases`. A row drops those of dead dots, but two attempts that each took one twin took the same.
@@ -194,6 +200,31 @@ mod tests {
         let cart = cart.merge(&Taking::putting_back(cart).unwrap());
         assert_eq!(falls_due(&cart), [Timestamp(9)]);
         Row::decode(&cart.encode()).unwrap()
+    }
+
+    #[test]
+    fn a_line_that_the_other_attempt_saw_moved_is_not_put_back() {
+        let mug = Row::live(b"mug", dots(1, 1));
+        let retry = Taking::beside_moves(&Row::default(), &mug.superseded_in(MOVES_FIELD));
+        assert_eq!(Taking::putting_back(&after([&mug, &retry])), None);
+    }
+
+    #[test]
+    fn what_is_put_back_heeds_a_decrement_of_what_both_attempts_took() {
+        for (added, by, left) in [(4, 1, Some(3)), (1, 2, None)] {
+            let both = Row::live(b"mug", dots(1, 3));
+            let lowering = both.lowering(&Plan::default(), b"mug", by).unwrap();
+            let allocation = Allocation {
+                spans: [dots(2, by.into())].into(),
+                ..Allocation::default()
+            };
+            let more = both.merge(&Plan::of([lowering.change]).delta(None, &allocation));
+            let cart = after([&both, &more.merge(&Row::live(b"mug", dots(3, added)))]);
+            assert_eq!(
+                Taking::putting_back(&cart).map(|it| it.quantity(b"mug")),
+                left
+            );
+        }
     }
 
     #[test]

@@ -60,12 +60,10 @@ pub fn falls_due(copy: &Row) -> Vec<Timestamp> {
         times.push(Timestamp(0));
     }
     let moves = Moves::of(copy);
-    times.extend(
-        match moves.corrections().is_empty() && moves.returning().is_none() {
-            true => moves.last_made(),
-            false => Some(Timestamp(0)),
-        },
-    );
+    times.extend(match moves.corrections().is_empty() {
+        true => moves.last_made(),
+        false => Some(Timestamp(0)),
+    });
     times.extend(Taking::first_due(copy));
     times.sort_unstable();
     times.dedup();

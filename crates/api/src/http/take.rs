@@ -160,7 +160,11 @@ fn removal(key: Key, found: &Found, request: &[u8; 16]) -> (Row, Write) {
             );
             let lines = lines.stamped_as_in(cart);
             let now = clocks.map_or_else(clock::timestamp, |it| it.latest);
-            let mut records = vec![Taking::recording(request, &lines, now)];
+            let mut records = vec![Taking::recording(
+                request,
+                &Taking::beside_moves(&lines, cart),
+                now,
+            )];
             records.extend(cart.has_line(DEADLINE).then(|| Change::Remove {
                 field: DEADLINE.into(),
             }));

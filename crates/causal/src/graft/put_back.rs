@@ -3,8 +3,8 @@
 //! Their new dots are worked out from the old, so any node may do it any number of times. Unlike a graft's, they lead back to the old.
 
 use super::images;
-use crate::labels::Label;
-use crate::{Actor, Dot, Row, details_of, makes_a_key};
+use crate::labels::{Kind, Label};
+use crate::{Actor, Dot, Dots, Row, details_of, makes_a_key};
 
 /// Stands for the source's key, which is never this.
 pub(super) const SAME_CART: &[u8] = b"\xffsame cart";
@@ -22,19 +22,29 @@ impl Row {
     /// The delta that brings those of this row's lines again that are among `dots`, with their details.
     #[must_use]
     pub fn putting_back(&self, dots: &Self) -> Self {
-        let part = self.before(&self.without(dots));
-        let fields = || part.lines().map(|it| it.field).filter(|it| makes_a_key(it));
-        let details = Vec::from_iter(fields().map(details_of));
-        let details = self.only_fields(details.iter().map(|it| &it[..]));
-        part.only_fields(fields()).merge(&details).under_new_dots()
+        let (part, rest) = (self.before(&self.without(dots)), self.before(dots));
+        let lowerings = part.live_runs().filter(|it| it.0.kind.takes());
+        let lowered = part.only_fields(lowerings.map(|it| it.0.field));
+        let others = part.lines().map(|it| it.field).filter(|it| makes_a_key(it));
+        let mut parts = vec![part.only_fields(others).before(&lowered).under_new_dots()];
+        // A lowering may have taken units of the rest.
+        let graft = lowered.graft(SAME_CART);
+        for (field, _) in graft.items() {
+            let line = graft.only_fields([field].into_iter());
+            let units = line.live_runs().filter(|it| it.0.kind == Kind::Units);
+            let count = self.quantity(field).saturating_sub(rest.quantity(field));
+            let units = Dots::from_iter(units.map(|it| it.1)).lowest(count);
+            parts.extend(units.spans().map(|it| Self::live(field, it)));
+        }
+        let lines = Self::merge_all(&mut parts);
+        let details = Vec::from_iter(lines.lines().map(|it| details_of(it.field)));
+        lines.merge(&(self.only_fields(details.iter().map(|it| &it[..]))).under_new_dots())
     }
 
-    /// An assignment stays one, unless its line has been lowered.
+    /// For lines with no tickets.
     fn under_new_dots(&self) -> Self {
-        let lowerings = self.live_runs().filter(|it| it.0.kind.takes());
-        let lowered = self.only_fields(lowerings.map(|it| it.0.field));
-        let mut parts = vec![lowered.graft(SAME_CART)];
-        for (label, span) in self.without_duplicates().without(&lowered).live_runs() {
+        let mut parts = Vec::new();
+        for (label, span) in self.without_duplicates().live_runs() {
             let dots = images(SAME_CART, Label::units(label.field), span)[0];
             parts.push(match label.assignment() {
                 Some(assignment) => Self::assigning(label.field, assignment, dots),

@@ -30,8 +30,6 @@ pub(crate) struct Move {
 /// How a merge was made. Version 0.2.0 writes none of this, and ignores it.
 #[derive(Default)]
 pub(crate) struct Notes {
-    /// Tells the attempts with one idempotency key from others. It is 0 for those with none.
-    pub request: u64,
     /// It moved only some items, and later removals have dates. So the end of all that it moved is no sign of an emptying.
     pub is_partial: bool,
     /// It has missed an owner of the guest's cart, and so perhaps the correction of a merge into that.
@@ -44,7 +42,7 @@ pub(crate) struct Notes {
     pub unsent: Row,
 }
 
-/// `move = tag (length key){2} (length row){4} (request:8 flags unsent)?`. Its time is that of the assignment.
+/// `move = tag (length key){2} (length row){4} (flags unsent)?`. Its time is that of the assignment.
 impl Move {
     /// The move of `lines` from the cart with the key `guest`, by a merge that knows of `earlier` ones.
     pub fn new(guest: &[u8], cart: &[u8], lines: &Row, earlier: &Moves, made: Timestamp) -> Self {
@@ -158,18 +156,15 @@ impl Notes {
             self.prolongs,
             self.is_on_majority,
         ];
-        out.extend(self.request.to_le_bytes());
         out.push((0..).zip(flags).map(|(bit, it)| u8::from(it) << bit).sum());
         out.extend(self.unsent.encode());
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        let (request, rest) = bytes.split_first_chunk()?;
-        let (flags, unsent) = rest.split_first()?;
+        let (flags, unsent) = bytes.split_first()?;
         let [is_partial, has_missed_an_owner, prolongs, is_on_majority] =
             [0, 1, 2, 3].map(|bit| flags >> bit & 1 == 1);
         Some(Self {
-            request: u64::from_le_bytes(*request),
             is_partial,
             has_missed_an_owner,
             is_on_majority,

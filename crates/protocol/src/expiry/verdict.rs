@@ -132,9 +132,6 @@ fn sweep_moves(findings: &Findings) -> Option<Ending> {
     if made >= findings.horizon && age < RENEWAL_GRACE {
         return None;
     }
-    if let Some(lines) = moves.returning() {
-        return Some(Ending::merging(lines));
-    }
     let (mut first, mut parts) = (Vec::new(), Vec::new());
     for correction in moves.corrections() {
         first.extend(Key::from_bytes(&correction.cart).zip(Some(correction.taking)));
