@@ -15,11 +15,13 @@ for library, names in { [math] = { "max", "min" }, [bit32] = { "band", "bor", "b
   for _, name in names do
     local convert = library[name]
     library[name] = function(...)
-      local bytes = 0
-      for _, argument in { ... } do
-        if type(argument) == "string" then bytes += #argument end
+      if select("#", ...) > 8 then
+        local bytes = 0
+        for _, argument in { ... } do
+          if type(argument) == "string" then bytes += #argument end
+        end
+        if bytes > 2^24 then error("these arguments are too long", 2) end
       end
-      if bytes > 2^24 then error("these arguments are too long", 2) end
       return convert(...)
     end
   end

@@ -5,9 +5,7 @@ use std::sync::LazyLock;
 use cartwheel_commands::{Protocol, Reply, Script, ScriptError, Step, Stepper};
 use cartwheel_runtime::clock;
 use mlua::chunk::{ChunkMode, Compiler};
-use mlua::{
-    BString, Function, Lua, LuaOptions, LuaString, MultiValue, StdLib, Table, Value, VmState,
-};
+use mlua::{BString, Function, Lua, LuaOptions, LuaString, MultiValue, StdLib, Table, Value};
 
 use super::limits::{Budget, refuse};
 use super::{json, msgpack, sha1_hex, stepping, values};
@@ -97,7 +95,7 @@ fn execute(
     let libraries = StdLib::BIT | StdLib::MATH | StdLib::STRING | StdLib::TABLE;
     let (lua, timer) = (Lua::new_with(libraries, LuaOptions::new())?, budget.timer);
     lua.set_memory_limit(budget.memory())?;
-    lua.set_interrupt(move |_| timer.check().map(|()| VmState::Continue));
+    let _watch = stepping::Watch::begin(&lua, timer)?;
     let host = lua.create_table()?;
     for (name, words) in [("keys", &script.keys), ("args", &script.args)] {
         let words = words.iter().map(|it| BString::from(&it[..]));
@@ -117,7 +115,6 @@ fn execute(
     let (is_ok, result): (bool, Value) = lua.scope(|scope| {
         host.set("call", scope.create_function_mut(call)?)?;
         let names: Table = load(&ENVIRONMENT[..]).set_name("=redis").call(host)?;
-        stepping::interrupt_between_instructions(&lua)?;
         let program = load(program)
             .set_name("=user_script")
             .set_environment(names);
