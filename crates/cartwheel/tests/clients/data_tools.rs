@@ -198,6 +198,45 @@ fn an_export_has_a_line_that_moves_between_two_carts_meanwhile() {
     assert!(exported.contains("mug"), "the mug is in neither cart");
 }
 
+/// The second pass has read the first cart by then, and finds the lower quantity in the last.
+#[test]
+fn an_export_has_units_that_move_behind_its_second_pass() -> Result<()> {
+    use nix::sys::signal::{Signal, kill};
+
+    let cluster = one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    let fill = |key| format!("HSET cart{key} note {}", "x".repeat(500));
+    redis.pipeline(&Vec::from_iter((0..8000).map(fill)))?;
+    let read = |name| fs::read_to_string(cluster.dir().join(name));
+    run(&mut command(&cluster, "export order"))?;
+    let order = read("order")?;
+    let mut carts = order.lines().filter_map(|line| line.split('"').nth(3));
+    let (first, last) = carts.next().zip(carts.next_back()).context("no carts")?;
+    redis.call(&format!("HINCRBY {last} mug 5"))?;
+
+    let mut export = command(&cluster, "export out").spawn()?;
+    let pid = nix::unistd::Pid::from_raw(export.id() as i32);
+    let has_bytes = |name| fs::metadata(cluster.dir().join(name)).is_ok_and(|it| it.len() > 0);
+    let began = std::time::Instant::now();
+    while !["out.revised", "out"].into_iter().any(has_bytes) && began.elapsed() < crate::PATIENCE {
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+    kill(pid, Signal::SIGSTOP)?;
+    let moved = redis.pipeline(&[
+        format!("HINCRBY {first} mug 3"),
+        format!("HINCRBY {last} mug -3"),
+    ]);
+    kill(pid, Signal::SIGCONT)?;
+    ensure!(export.wait()?.success() && moved.is_ok());
+    let exported = read("out")?;
+    assert!(
+        [r#""mug":"3""#, r#""mug":"5""#]
+            .iter()
+            .any(|it| exported.contains(it))
+    );
+    Ok(())
+}
+
 /// The only mug moves from the last cart to the first, while the export stands between them.
 fn export_across_a_merge() -> Result<String> {
     let cluster = one_node(&[])?;

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Gauge;
 use super::cluster::{Cluster, ClusterOptions, Space};
 use super::from_disks::FromDisks;
-use super::revision::{Revision, revise};
+use super::revision::{Revision, Taking, revise};
 use crate::text::count;
 
 /// The arguments of `cartwheel export`.
@@ -215,12 +215,31 @@ fn copy(
     Ok((file, at.records))
 }
 
-/// Makes the second pass, from the file of the first.
+/// Makes the second pass, from the file of the first, and a third if that needs one.
 fn finish(cluster: &Cluster, partial: &Path, records: usize, revised: &Path) -> Result<Revision> {
+    let mut second = make_pass(cluster, partial, records, Taking::Changes, revised)?;
+    if second.may_lack_units {
+        let again = revised.with_added_extension("again");
+        let third = make_pass(cluster, revised, second.records, Taking::OnlyGains, &again);
+        second.records = third
+            .inspect_err(|_| _ = std::fs::remove_file(&again))?
+            .records;
+        std::fs::rename(again, revised)?;
+    }
+    Ok(second)
+}
+
+fn make_pass(
+    cluster: &Cluster,
+    partial: &Path,
+    records: usize,
+    taking: Taking,
+    revised: &Path,
+) -> Result<Revision> {
     let file = create_private(revised)?;
     file.set_len(0)?;
     let mut lines = BufWriter::new(&file);
-    let revision = revise(cluster, partial, records, &mut lines)?;
+    let revision = revise(cluster, partial, records, taking, &mut lines)?;
     lines.flush().and_then(|()| file.sync_all())?;
     Ok(revision)
 }

@@ -2,6 +2,8 @@
 //!
 //! A line that moves is in its new cart before it leaves the old. So if the first pass has missed it in both, the new cart has it
 //! before the second begins. That pass therefore takes the keys that are new or have gained something, and values that have changed, and drops nothing.
+//!
+//! A changed value may be a quantity whose units have moved behind the second pass. A third then takes only gains.
 
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
@@ -21,6 +23,15 @@ pub struct Revision {
     pub records: usize,
     /// The keys that were made, written to, deleted or expired between the two passes.
     pub changed: usize,
+    /// It has taken a value that is no gain.
+    pub may_lack_units: bool,
+}
+
+/// What a pass takes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Taking {
+    Changes,
+    OnlyGains,
 }
 
 /// Reads back the `expected` records of the first pass, compares them with the cluster, and writes the export to `out`.
@@ -28,6 +39,7 @@ pub fn revise(
     cluster: &Cluster,
     first_pass: &Path,
     expected: usize,
+    taking: Taking,
     out: &mut impl Write,
 ) -> Result<Revision> {
     let mut write = |record: &Record| -> Result<()> {
@@ -48,11 +60,16 @@ pub fn revise(
             let new = present.get(&old.name).copied();
             let is_same = new.is_some_and(|it| it.contents.matches(&old.contents));
             revision.changed += usize::from(!is_same);
-            let revised = new.map(|it| Record {
-                name: old.name.clone(),
-                contents: old.contents.revised_by(&it.contents),
-            });
-            write(revised.as_ref().unwrap_or(old))?;
+            let is_gain = new.is_some_and(|it| it.contents.has_gained_on(&old.contents));
+            let revised = new
+                .filter(|_| is_gain || taking == Taking::Changes)
+                .map(|it| Record {
+                    name: old.name.clone(),
+                    contents: old.contents.revised_by(&it.contents),
+                });
+            let revised = revised.as_ref().unwrap_or(old);
+            revision.may_lack_units |= !is_gain && !revised.contents.matches(&old.contents);
+            write(revised)?;
         }
         seen.extend(names.iter().map(hash));
         revision.records += batch.len();
