@@ -50,6 +50,10 @@ impl ClusterSource {
         let paths = [OWN_FILE, AS_WRITTEN_FILE].map(|name| self.data_dir.join(name));
         let read = |path: &PathBuf| path.exists().then(|| ClusterFile::load(path)).transpose();
         let file = paths[0].display();
+        // Without it, an own file that differs may have been changed, and so must not be replaced.
+        if read(&paths[1]).is_err() {
+            derived.replace(&paths[1])?;
+        }
         if let (Some(own), Some(written)) = (read(&paths[0])?, read(&paths[1])?) {
             if own == derived && written == derived {
                 return Ok(own);
@@ -65,5 +69,25 @@ impl ClusterSource {
             "this data directory was restored as a new cluster, which never talks to the old one; give its nodes this file"
         );
         Ok(derived)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_damaged_note_of_what_was_written_stops_no_node() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let source = ClusterSource {
+            given: PathBuf::new(),
+            data_dir: folder.path().into(),
+            restored_as: None,
+        };
+        let derived = ClusterFile::generate(vec!["east".into()]).into_restored("monday");
+        source.own_file(derived.clone())?;
+        std::fs::write(folder.path().join(AS_WRITTEN_FILE), "")?;
+        assert!(source.own_file(derived.clone())? == derived);
+        Ok(())
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A node answers a wrong cluster file with silence, as a dead node would. The difference is that its peer port still
 //! takes TCP connections. So a node that reaches no member tries a few of their ports, and if one is open it stops
-//! calling itself ready. A node whose peers are merely down or cut off stays ready: it may be the first of its cluster.
+//! calling itself ready. A node whose peers are merely down, paused or cut off stays ready: it may be the first of its cluster.
 //!
 //! The nodes of one machine share a cluster file, and so reach each other however wrong it is. They do not count.
 //!
@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use cartwheel_runtime::{Endpoint, Handle};
 use rand::seq::IteratorRandom;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpSocket;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -153,7 +154,10 @@ async fn is_another_nodes_open_port(addr: SocketAddr, bound: SocketAddr) -> std:
     };
     // From the peer IP, so that a firewall treats this like any other traffic between nodes.
     socket.bind(SocketAddr::new(bound.ip(), 0))?;
-    let stream = timeout(CHECK_INTERVAL, socket.connect(addr)).await??;
+    let mut stream = timeout(CHECK_INTERVAL, socket.connect(addr)).await??;
     let is_this_node = stream.local_addr()?.ip() == addr.ip() && addr.port() == bound.port();
-    Ok(!is_this_node)
+    // The kernel takes connections for a paused process too, but only one that runs closes them.
+    stream.shutdown().await?;
+    let is_running = timeout(CHECK_INTERVAL, stream.read_u8()).await.is_ok();
+    Ok(is_running && !is_this_node)
 }

@@ -293,3 +293,20 @@ fn a_machine_passes_over_no_restored_folder_and_its_further_nodes_join_that_clus
     assert_eq!(further.as_deref(), Some("monday"));
     Ok(())
 }
+
+#[test]
+fn new_nodes_whose_only_seed_is_paused_save_writes() -> Result<()> {
+    let (plan, patience) = (Cluster::plan(spec(2))?, spec(2).patience);
+    let first_answer = |machine: &str| {
+        let address = SocketAddr::new(plan.node(machine).http_addr.ip(), 8080);
+        let put = || Client::new(address).send_json("PUT", "/v1/objects/k", &[], &json!({}));
+        wait_for("an answer", patience, || Ok(put()?.status))
+    };
+    let seed = start(&plan, "east-2", 2)?;
+    first_answer("east-2")?;
+    (seed.nodes()?.into_iter()).try_for_each(|it| kill(pid(it), Signal::SIGSTOP))?;
+    let answer = start(&plan, "west-1", 2).and_then(|_west| first_answer("west-1"));
+    seed.lose_power()?;
+    assert_eq!(answer?, 200);
+    Ok(())
+}
