@@ -14,11 +14,13 @@ The slots were one semaphore. And Luau is interrupted only where code loops, cal
 
 A credential gets three of the four slots. Scripts that were overtaken have four more, since their keys are held only briefly.
 
-The interpreter runs in its single-step mode, and looks at the clock at every eighth instruction. That takes `unsafe`, since `mlua` does not offer the mode. Functions that make a number of each argument refuse over 16 MiB of them. A limit on the length of strings would not do: values may have 1 MiB.
+The interpreter runs in its single-step mode, with no hook. Every 25 ms a thread sets one, which looks at the clock at the next instruction and removes itself. That takes `unsafe`, since `mlua` does not offer the mode. Functions that make a number of each argument refuse over 16 MiB of them, if there are more than eight. A limit on the length of strings would not do: values may have 1 MiB.
 
 ## Cost
 
-Scripts do less in their time. In a development build on a busy machine, the best of 15 runs of a loop of arithmetic went from 25 to 42 ms, and one of `string.format` from 15 to 63 ms.
+A thread while scripts run, and about a fifth more time in those functions. In a development build on a busy machine, best of 15 runs, 100,000 `math.max` went from 13 to 16 ms, and a plain loop of a million from 42 to 9 ms.
+
+A first version kept the hook set, and looked at every eighth instruction. Scripts ran several times slower, and independent testing found some that had taken 23 ms and now ran out of time.
 
 ## Tests
 
