@@ -9,6 +9,7 @@
 **Cause.** W was kept only in the member list, which goes with the disk.
 
 **Fix.** Each node adds every W that a change of data centers sets to `cluster.toml.quorum`, beside the cluster file. While its member list is older than that note, it uses the greater W.
+It stops once every seed agrees with that list. At first it did not, and independent testing by a model showed that a cluster which was restored from before its growth refused every write: `a_cluster_that_is_put_back_to_before_it_grew_has_its_old_w`.
 A least W in the cluster file would also do, but every operator would have to edit it. Refusing whenever a node has met no seed would stop clusters that really have one copy.
 **What is left:** a node that cannot write there, as under the systemd unit, only logs the line to add. And an old disk that lists other members can still answer stale reads.
 

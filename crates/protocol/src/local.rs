@@ -58,6 +58,8 @@ pub(crate) struct Local {
     pub is_founding: bool,
     /// The run began on a disk that listed no other member, and a seed that may be one has yet to answer.
     pub awaits_seeds: bool,
+    /// The cluster file's R and W.
+    pub configured_quorums: (usize, usize),
 
     pub name: Name,
     pub contacts: Contacts,
@@ -108,6 +110,7 @@ impl Local {
         } else {
             Name::unread(&settings.me)
         };
+        let configured_quorums = (settings.r, settings.w);
         settings.w = settings.w.max(settings.noted_w.map_or(0, |it| it.w));
         let layout = &settings.layout;
         let view = View::new(layout, &settings.me.dc);
@@ -127,6 +130,7 @@ impl Local {
             is_first_run: false,
             is_founding: false,
             awaits_seeds: false,
+            configured_quorums,
             name,
             contacts: Contacts::new(&mut rng),
             peers: Peers::new(settings.me.id(), now).with_quorums(&settings),

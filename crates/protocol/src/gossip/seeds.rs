@@ -20,6 +20,13 @@ impl Rota {
     }
 }
 
+impl super::Gossip {
+    /// Whether every seed has shown that it has this node's member list, or is this node.
+    pub fn has_heard_all_seeds(&self, local: &crate::local::Local) -> bool {
+        local.view.founded && self.seeds.len() >= local.settings.seeds.len()
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;

@@ -53,7 +53,19 @@ impl Node {
         Ok(())
     }
 
+    /// If no seed knows of the noted change, the cluster has been restored from before it, or founded again.
+    fn drop_outdated_w(&mut self) {
+        let datacenters = self.local.view.datacenters();
+        if (self.local.settings.noted_w).is_some_and(|it| it.stage > datacenters.stage())
+            && self.gossip.has_heard_all_seeds(&self.local)
+        {
+            (_, self.local.settings.w) = datacenters.quorums(self.local.configured_quorums);
+            self.local.settings.noted_w = None;
+        }
+    }
+
     pub(super) fn beat_datacenters(&mut self) {
+        self.drop_outdated_w();
         if self.gossip.steps.is_due(&self.local.view, self.local.now) && self.is_ready_for_step() {
             let local = &mut self.local;
             for teller in Steps::tellers(&local.view, &local.absentees()) {

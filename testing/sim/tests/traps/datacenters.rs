@@ -502,6 +502,39 @@ fn write_alone(cluster: &mut Cluster) {
 }
 
 #[test]
+fn a_cluster_that_is_put_back_to_before_it_grew_has_its_old_w() {
+    let mut cluster = founded(
+        1,
+        Shape {
+            nodes_per_dc: 6,
+            ..Shape::default()
+        },
+        0,
+    );
+    let founders = cluster.hosts();
+    let old = Vec::from_iter(founders.clone().map(|it| cluster.snapshot(it)));
+    grow_to_three(&mut cluster);
+    cluster.hosts().for_each(|it| cluster.crash(it));
+    old.into_iter().for_each(|it| cluster.roll_back(it));
+    founders.for_each(|it| cluster.start(it));
+    cluster.run_for(seconds(10));
+    let write = cluster.begin_unrecorded(
+        A,
+        cartwheel_protocol::Request::Write(cartwheel_protocol::Write::of(
+            cart("ada"),
+            cartwheel_protocol::Edit::Cart(vec![cartwheel_causal::Change::Add {
+                field: b"mug"[..].into(),
+                quantity: 1,
+            }]),
+        )),
+    );
+    cluster.run_for(seconds(5));
+    assert!(
+        matches!(cluster.take_unrecorded(), Some((id, cartwheel_protocol::Reply::Saved(saved))) if id == write && !saved.degraded)
+    );
+}
+
+#[test]
 fn a_lone_node_on_an_empty_disk_saves_nothing_once_w_has_risen() {
     let mut cluster = founded(1, Shape::default(), 0);
     grow_to_three(&mut cluster);
