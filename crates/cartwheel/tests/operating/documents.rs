@@ -189,14 +189,15 @@ fn the_readmes_known_issues_are_entries_of_the_full_list_in_its_order() -> Resul
     let page = fs::read_to_string(repository().join("docs/known-issues.md"))?;
     let in_readme: Vec<_> = readme
         .lines()
-        .filter_map(|line| Some(line.strip_prefix("- **[")?.split_once(".](")?.0))
+        .filter_map(|line| {
+            line.strip_prefix("- [")?
+                .split_once(".](docs/known-issues.md#")
+        })
+        .map(|(title, _)| title)
         .collect();
-    let on_both = page
-        .lines()
-        .filter_map(|line| line.strip_prefix("### "))
-        .filter(|title| in_readme.contains(title));
+    let on_page = page.lines().filter_map(|line| line.strip_prefix("### "));
     assert!(!in_readme.is_empty());
-    assert_eq!(in_readme, Vec::from_iter(on_both));
+    assert_eq!(in_readme, Vec::from_iter(on_page));
     Ok(())
 }
 
