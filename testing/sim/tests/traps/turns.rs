@@ -749,3 +749,14 @@ fn an_edit_that_needs_its_turn_keeps_it_however_many_holds_lapse() {
     shop.assert_one_redis();
     assert_eq!(shop.cluster.counters().get("turns_lost"), 0);
 }
+
+#[test]
+fn commands_take_turns_at_a_home_whose_disk_is_slow_to_sync() {
+    let mut shop = Shop::new();
+    shop.cluster.slow_disk(shop.entries[0], seconds(5));
+    shop.send(1, &[Add(0)]);
+    shop.run_for(seconds(3));
+    shop.send(1, &[Get(0), Delete]);
+    shop.send(2, &[Get(0), Delete]);
+    shop.assert_one_redis();
+}

@@ -175,11 +175,12 @@ fn join(
     Save {
         delta,
         w: _,
-        claim: _,
+        claim,
         reported,
         waited,
     }: Save,
 ) {
+    batch.claim = batch.claim.take().or(claim);
     batch.reported.extend(reported);
     batch.waited = batch.waited.max(waited);
     let joint = &mut batch.delta;

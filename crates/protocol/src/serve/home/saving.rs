@@ -54,6 +54,7 @@ struct Write {
     waited: Duration,
     copies: Copies,
     lessees: Lessees,
+    takes_turn: bool,
     rounds: u16,
     /// The entry has been told that the write is stranded, and whether that was for a cut.
     stranded: Option<bool>,
@@ -75,8 +76,9 @@ impl Saving {
             w,
             reported,
             waited,
-            ..
+            claim,
         } = *save;
+        let takes_turn = claim.is_some() || !reported.is_empty();
         if let Some(write) = self.writes.get_mut(&tag.id) {
             (write.entry, write.stranded) = (Some((entry, tag)), None);
             return self.go_on(turn, tag.id);
@@ -135,6 +137,7 @@ impl Saving {
             waited,
             copies: Copies::new(turn, turn.view.ring().owners(partition), w),
             lessees: Lessees::default(),
+            takes_turn,
             rounds: 0,
             stranded: None,
             report,
@@ -413,6 +416,8 @@ impl Write {
             let target = &self.copies.targets[place];
             let is_worth_it = match target.standing(turn.peers) {
                 Standing::Silent => false,
+                // The next turn is judged by this node's copy, however slow its disk is.
+                _ if self.takes_turn && target.node == turn.me => true,
                 _ if is_spared => self
                     .lessees
                     .awaited(turn.steady_now)
