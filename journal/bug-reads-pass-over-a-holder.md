@@ -23,6 +23,9 @@ Both shortcuts are deleted. A read waits for each node that it has called until 
 With over 25 members, a node's first read of a partition waits up to 1.7 s if an owner or stand-in is dead and the node has yet to notice. It pays that once for each dead node.
 A read at a heal may take one more round trip.
 
+In the storm of a machine's power cut, read p99 is now 673 ms in the first five seconds, against a limit of 100. That limit is an expected failure, `reads_keep_their_p99_through_a_machines_power_cut`.
+`a_machines_power_cut_starts_no_storm` keeps every other limit, and allows that p99 2 s. Passing over only a node that is late would bring the stale read back.
+
 `a_first_read_does_not_wait_for_one_dead_node` demanded the shortcut. It is now `only_a_first_read_waits_for_a_dead_node_to_fall_silent`, which gives the first read 2 s and the second the old 150 ms.
 
 A write to one node is still told to everybody. Only a reader of 0.2.0 needs that, so no story catches its planted bug any more.

@@ -18,6 +18,8 @@ was merged, and judged the next edit against the old copy.
 
 The replica knows the keys of its own parked deltas, and their lines wait (`serve/home/turns.rs`). After 0.4 s the home counts as late. The next edit then goes on, and is counted.
 
+A home whose fsyncs were stuck also left itself out of a write, like any stuck replica. It now merges every write that takes a turn (`commands_take_turns_at_a_home_whose_disk_is_slow_to_sync`).
+
 ## Cost
 
 Writes that wait for a turn also wait for the device, for up to 0.4 s.
