@@ -21,7 +21,7 @@ Each key took its turn by itself. `RENAME` copied one read of the old key and ne
 ## Fix
 
 Both now read all their keys together, and then hold each at its home, in the order of their names (`api/src/redis/holds.rs`). They work from the copies that the homes send, write, and let go.
-A hold is an edit that needs no dots and claims to have read no copy (`protocol/src/coordinator/hold.rs`). A home answers that as it does any edit that is overtaken, so no message has changed. The gates, which ordered one node's transactions, are gone.
+A hold is an edit that needs no dots and claims to have read no copy (`protocol/src/coordinator/hold.rs`). A home answers that as it does any edit that is overtaken, so no message has changed.
 
 A hold lasts 0.45 s. A command that has used a third of that on getting its other keys lets go and tries again. After four tries in a line of over 0.7 s, `EXEC` answers nil and `RENAME` fails with nothing written.
 
@@ -31,6 +31,15 @@ A transaction holds the keys that it only writes, too. Otherwise two that each w
 
 That `Key` sorts alike on every node. It sorts by a hash that does not. Six clients through three nodes then waited for each other's holds to lapse: 4 transactions succeeded in 10 s, and one took 4.1 s.
 Sorted by name, 124 did, and the longest took 0.08 s. The old order of writes had the same mistake.
+
+## What the first fix broke or missed
+
+Independent testing by a model, of this fix, found three cases.
+
+- **A key that was only watched lost its guard when its hold lapsed**, in a pause or behind slow scripts. Holds that are half used, or have been through a pause, are now taken again before the first write, and any change gives nil.
+  If one may have lapsed by the last write, those keys are read again, and a change gives `-UNCONFIRMED`. Of 40 pauses, 39 gave nil and one that. Test: `a_transaction_whose_holds_lapse_does_not_succeed_beside_its_rival`.
+- **A client that closed left a move half made**, since the removal now went last and was dropped. The connection is now looked at once, after the reads and before the first write. Test: `a_move_applies_whole_or_not_at_all_whenever_its_client_closes`.
+- **With the home down, even one node's transactions were not ordered**, since its gates had been deleted. They are back, for commands that find no home. Those read twice, and wait up to 3 s. Test: `one_node_orders_watched_transactions_while_their_home_is_down`.
 
 ## Tests
 
@@ -46,4 +55,4 @@ Sorted by name, 124 did, and the longest took 0.08 s. The old order of writes ha
 
 ## What is left
 
-A fault can make a hold lapse between the writes. If another write then changes a key, the command answers `-UNCONFIRMED`. Commands in two data centers take no turns, as before.
+A fault can make a hold lapse between the writes. If another write then changes a key, the command answers `-UNCONFIRMED`. So does a transaction that watches nothing, if its client closes between two keys. Commands in two data centers take no turns, as before.

@@ -7,7 +7,7 @@ use cartwheel_runtime::{Handle, Stopped};
 use crate::check::{Checker, Wrong};
 use crate::limits::Client;
 use crate::merge::Inexact;
-use crate::redis::{Scripts, SharedMap};
+use crate::redis::{Gates, Scripts, SharedMap};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -69,6 +69,7 @@ pub enum Failure {
 pub struct Store {
     pub handle: Handle,
     pub checker: Checker,
+    pub(crate) gates: Gates,
     pub(crate) scripts: Scripts,
     pub(crate) slot_map: SharedMap,
 }
@@ -82,6 +83,7 @@ impl Store {
         Self {
             handle,
             checker,
+            gates: Gates::default(),
             scripts: Scripts::default(),
             slot_map: SharedMap::default(),
         }

@@ -75,6 +75,7 @@ async fn renew_from_a_read(execution: Execution<'_>, key: &Key, job: &Job) -> bo
         key,
         job,
         guard: None,
+        is_approved: false,
     }
     .edit()
     .await;

@@ -57,6 +57,8 @@ pub struct Attempt<'a> {
     pub job: &'a Job,
     /// The job runs only if its key still has this.
     pub guard: Option<&'a Version>,
+    /// Its client has been seen since the read, so the write is made even if it has gone by now.
+    pub is_approved: bool,
 }
 
 impl<'a> Attempt<'a> {
@@ -66,6 +68,7 @@ impl<'a> Attempt<'a> {
             key,
             job,
             guard: None,
+            is_approved: false,
         }
     }
 
@@ -82,13 +85,15 @@ impl<'a> Attempt<'a> {
     }
 
     /// Writes what was rehearsed against the key that is `at` this place among those held. It makes no read, which might wait for their memory.
+    /// The caller must have seen the client since those keys were read, once for all of them.
     pub async fn perform(
-        self,
+        mut self,
         holds: &Holds<'_>,
         at: usize,
         mut outcome: Outcome,
     ) -> Result<Ran, Halt> {
         let (mut found, mut place) = (holds.found[at].clone(), holds.place);
+        self.is_approved = true;
         loop {
             let snapshot = Snapshot {
                 found,
@@ -100,6 +105,7 @@ impl<'a> Attempt<'a> {
             };
             place.note_overtaken();
             place.is_given_up()?;
+            self.is_approved = self.guard.is_some();
             outcome = self.rehearse(&found, true).await?;
         }
     }
@@ -388,8 +394,10 @@ impl<'a> Attempt<'a> {
             if self.is_several() && client.presence.has_hung_up() {
                 return Err(Halt::TakeApart);
             }
-            let may_write = client.ensure_may_write(&found.decoded, &changes);
-            may_write.map_err(|failure| self.halt(failure))?;
+            if !self.is_approved {
+                let may_write = client.ensure_may_write(&found.decoded, &changes);
+                may_write.map_err(|failure| self.halt(failure))?;
+            }
             let write = Write {
                 context: Some(found.context()),
                 takes_turn: true,

@@ -2,20 +2,37 @@
 //!
 //! The keys are read together, and then held at their homes in the order of their names, so no two commands wait for each other.
 //! Each is free again once its write has reached its home. A hold lapses like any other, so each write is still judged at its turn.
+//! While a key has no home to take turns at, [`Gates`] order such commands within each node.
 
-use std::time::Instant;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use cartwheel_protocol::{Edit, Evidence, Found, InTurn, Read, Reply, Request, Write};
 use cartwheel_ring::Key;
+use cartwheel_runtime::PauseEpoch;
+use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::timeout;
 
 use super::execution::{Environment, Execution};
 use super::freshness::{self, Freshness};
+use super::watch::Version;
 use crate::limits::{MemoryPermit, read_together};
 use crate::own_writes::Demands;
 use crate::store::Failure;
 use crate::turns::Place;
 
 const MOST_TRIES: usize = 4;
+const GATES: usize = 1024;
+const PATIENCE_AT_A_GATE: Duration = Duration::from_secs(3);
+
+/// Each is for some slots.
+pub struct Gates(Vec<Mutex<()>>);
+
+impl Default for Gates {
+    fn default() -> Self {
+        Self((0..GATES).map(|_| Mutex::new(())).collect())
+    }
+}
 
 pub struct Holds<'a> {
     execution: Execution<'a>,
@@ -28,6 +45,11 @@ pub struct Holds<'a> {
     permit: Option<MemoryPermit>,
     /// The places of the keys that may be held.
     held: Vec<usize>,
+    /// When it last got its first key, and the node's pauses before it asked for that.
+    got_first: Instant,
+    pauses: PauseEpoch,
+    lacks_a_home: bool,
+    gates: Vec<MutexGuard<'a, ()>>,
 }
 
 impl<'a> Holds<'a> {
@@ -54,6 +76,10 @@ impl<'a> Holds<'a> {
             place: Place::for_holds(),
             permit: None,
             held: Vec::new(),
+            got_first: Instant::now(),
+            pauses: execution.environment.store.handle.pause_epoch(),
+            lacks_a_home: false,
+            gates: Vec::new(),
         };
         holds.read_anew().await?;
         Ok(holds)
@@ -78,17 +104,67 @@ impl<'a> Holds<'a> {
 
     /// Holds each key that has a home to take turns at, and brings what was found up to date. Call [`Self::release`] whatever comes of it.
     pub async fn take(&mut self) -> Result<(), Failure> {
-        for _ in 1..MOST_TRIES {
+        for tries in 1.. {
+            let first = self.try_to_take().await;
+            let needs_gates = self.lacks_a_home && self.gates.is_empty();
             // The writes need the rest of the first hold's time.
-            if (self.try_to_take().await)
-                .is_some_and(|first| first.elapsed() < InTurn::LONGEST_HOLD / 3)
-            {
-                return Ok(());
+            let is_prompt = first.is_some_and(|it| it.elapsed() < InTurn::LONGEST_HOLD / 3);
+            if !needs_gates && (is_prompt || tries >= MOST_TRIES) {
+                self.got_first = first.ok_or(Failure::Overtaken)?;
+                break;
             }
             self.release().await;
+            if needs_gates {
+                self.enter_gates().await?;
+            }
             self.read_anew().await?;
         }
-        self.try_to_take().await.map(drop).ok_or(Failure::Overtaken)
+        Ok(())
+    }
+
+    async fn enter_gates(&mut self) -> Result<(), Failure> {
+        // Whoever is inside may be waiting for memory.
+        (self.found, self.permit) = (Vec::new(), None);
+        let Gates(gates) = &self.execution.environment.store.gates;
+        for gate in BTreeSet::from_iter(
+            self.reads
+                .iter()
+                .map(|it| usize::from(it.key.slot()) % GATES),
+        ) {
+            let entered = timeout(PATIENCE_AT_A_GATE, gates[gate].lock()).await;
+            self.gates.push(entered.or(Err(Failure::Overtaken))?);
+        }
+        Ok(())
+    }
+
+    /// Call before the first write. Takes the holds again if little of their time is left, and fails if any key has changed.
+    pub async fn renew(&mut self) -> Result<(), Failure> {
+        let was_paused = self.pauses != self.execution.environment.store.handle.pause_epoch();
+        if self.held.is_empty()
+            || (!was_paused && self.got_first.elapsed() < InTurn::LONGEST_HOLD / 2)
+        {
+            return Ok(());
+        }
+        let versions =
+            |it: &Self| Vec::from_iter(it.found.iter().map(|it| Version::of(&it.decoded)));
+        let (before, began) = (versions(self), self.began);
+        self.release().await;
+        let is_same = self.take().await.is_ok() && versions(self) == before;
+        // The writes were worked out from the earlier read.
+        self.began = began;
+        is_same.then_some(()).ok_or(Failure::WatchedKeyChanged)
+    }
+
+    /// Call after the last write. Reads the keys again if a hold may have lapsed before that.
+    pub async fn look_back(&mut self) -> Result<(), Failure> {
+        if self.held.is_empty() || self.began.elapsed() < InTurn::LONGEST_HOLD {
+            return Ok(());
+        }
+        // Those that last are kept meanwhile, so that the next in line does not pass for one that came between.
+        let passes = self.take_passes();
+        let outcome = self.read_anew().await;
+        self.send(passes).await;
+        outcome
     }
 
     /// Says when it got the first key, if it got all.
@@ -101,6 +177,8 @@ impl<'a> Holds<'a> {
         } = self.execution.environment;
         let (mut order, mut first) = (Vec::from_iter(0..self.reads.len()), None);
         order.retain(|it| self.found[*it].basis.is_some());
+        self.lacks_a_home |= order.len() < self.reads.len();
+        self.pauses = store.handle.pause_epoch();
         // A key's own order differs from node to node.
         order.sort_by_key(|it| self.reads[*it].key.as_bytes());
         for at in order {
@@ -111,6 +189,7 @@ impl<'a> Holds<'a> {
             self.held.push(at);
             let mut outcome = client.call(&store.handle, Request::Write(hold)).await;
             if matches!(outcome, Ok(Reply::Saved(_))) {
+                self.lacks_a_home = true;
                 continue;
             }
             let read = &self.reads[at];
@@ -125,12 +204,22 @@ impl<'a> Holds<'a> {
     }
 
     pub async fn release(&mut self) {
+        let passes = self.take_passes();
+        self.send(passes).await;
+    }
+
+    fn take_passes(&mut self) -> Vec<Write> {
+        let passes = std::mem::take(&mut self.held)
+            .into_iter()
+            .rev()
+            .map(|at| self.empty_write(at));
+        passes.filter(|it| it.turn.is_some()).collect()
+    }
+
+    async fn send(&self, passes: Vec<Write>) {
         let Environment { store, client, .. } = self.execution.environment;
-        while let Some(at) = self.held.pop() {
-            let pass = self.empty_write(at);
-            if pass.turn.is_some() {
-                _ = client.call(&store.handle, Request::Write(pass)).await;
-            }
+        for pass in passes {
+            _ = client.call(&store.handle, Request::Write(pass)).await;
         }
     }
 

@@ -58,6 +58,7 @@ pub use commands::Spec;
 pub use connection::serve_connection;
 pub use farewell::LONGEST_FAREWELL;
 pub use frame::{Frame, Limits};
+pub use holds::Gates;
 pub use lookout::keep_lookout;
 pub use pauses::{Backlog, PauseWatch};
 pub use redirects::{News, Redirects};

@@ -91,10 +91,15 @@ impl Rename {
             image: Image::of(&holds.found[OLD].decoded),
             only_if_absent: self.only_if_absent,
         }));
+        holds.renew().await?;
+        (execution.environment.client).ensure_present(&holds.found[OLD].decoded)?;
         write_unless_changed(Attempt::of(execution, &self.to, &fill), holds, NEW).await?;
 
         let delete = Job::of(Command::of(Step::Delete));
-        let delete = Attempt::of(execution, &self.from, &delete);
+        let delete = Attempt {
+            is_approved: true,
+            ..Attempt::of(execution, &self.from, &delete)
+        };
         let deleted = write_unless_changed(delete, holds, OLD).await;
         if let Err(Failure::WatchedKeyChanged | Failure::Overtaken) = deleted {
             // Its hold has lapsed. What has been added since stays, and the copy may have what has been removed.

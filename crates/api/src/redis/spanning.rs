@@ -128,7 +128,8 @@ impl Exec {
                 let room = several.iter().filter(|it| it.shows_contents()).count() * MAX_PART_BYTES;
                 *permit = MemoryPermit::reserve(execution.client(), Pool::Transactions, room).await;
                 if self.watched.is_empty() {
-                    apply_all(several, execution, None, permit).await?;
+                    rehearse_all(several, execution, None, permit).await?;
+                    apply_all(several, execution, None).await?;
                 } else {
                     let keys = Vec::from_iter(several.iter().map(|it| it.key.clone()));
                     let mut holds = Holds::read(execution, keys, freshness).await?;
@@ -212,20 +213,46 @@ async fn apply_watched(
             taken => taken?,
         }
     }
-    apply_all(parts, execution, Some(holds), permit).await
+    rehearse_all(parts, execution, Some(holds), permit).await?;
+    holds.renew().await?;
+    let mut only_watched = Vec::new();
+    for (part, found) in parts.iter().zip(&holds.found) {
+        match part.outcome.as_ref().filter(|it| !it.changes.is_empty()) {
+            Some(outcome) => {
+                (execution.environment.client).ensure_may_write(&found.decoded, &outcome.changes)?
+            }
+            None => only_watched.extend(part.guard.map(|guard| (part.at, guard))),
+        }
+    }
+    apply_all(parts, execution, Some(holds)).await?;
+    if only_watched.is_empty() {
+        return Ok(());
+    }
+    // No write has had those judged at its turn.
+    let has_held = holds.look_back().await.is_ok()
+        && (only_watched.iter())
+            .all(|(at, guard)| *guard == Version::of(&holds.found[*at].decoded));
+    has_held.then_some(()).ok_or(Failure::PartlyApplied)
+}
+
+async fn rehearse_all(
+    parts: &mut [Part],
+    execution: Execution<'_>,
+    holds: Option<&Holds<'_>>,
+    permit: &mut MemoryPermit,
+) -> Result<(), Failure> {
+    let rehearsals = join_all(parts.iter_mut().map(|it| it.rehearse(execution, holds)));
+    rehearsals.await.into_iter().collect::<Result<(), _>>()?;
+    permit.resize(parts.iter().map(|it| it.reply.len()).sum());
+    Ok(())
 }
 
 async fn apply_all(
     parts: &mut [Part],
     execution: Execution<'_>,
     holds: Option<&Holds<'_>>,
-    permit: &mut MemoryPermit,
 ) -> Result<(), Failure> {
     let mut parts = Vec::from_iter(parts);
-    let rehearsals = join_all(parts.iter_mut().map(|it| it.rehearse(execution, holds)));
-    rehearsals.await.into_iter().collect::<Result<(), _>>()?;
-    permit.resize(parts.iter().map(|it| it.reply.len()).sum());
-
     parts.retain(|it| {
         it.may_write() && (it.outcome.as_ref()).is_none_or(|it| !it.changes.is_empty())
     });

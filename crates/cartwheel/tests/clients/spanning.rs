@@ -1,5 +1,6 @@
 //! `WATCH`, `RENAME` and transactions on several keys, in races and faults.
 
+use std::net::Shutdown;
 use std::sync::Barrier;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -315,5 +316,92 @@ fn transactions_through_different_nodes_do_not_wait_for_each_other() -> Result<(
     let lapsed = total(&cluster, &nodes, "cartwheel_holds_lapsed_total")?;
     assert!(lapsed < f64::from(TRIES / 2), "{lapsed} holds have lapsed");
     assert!(redis(&cluster)?.say("GET {ada}0")?.parse::<u32>()? >= TRIES / 2);
+    Ok(())
+}
+
+#[test]
+fn a_move_applies_whole_or_not_at_all_whenever_its_client_closes() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    cluster.slow_down(&[NODE], Duration::from_millis(10))?;
+    let mut reader = redis(&cluster)?;
+    let watched = ["WATCH {t}a", "MULTI", "HDEL {t}a mug", "HSET {t}b mug 1"];
+    for (first, last) in [
+        (&watched[..], "EXEC\r\n"),
+        (&["PING"], "RENAME {t}a {t}b\r\n"),
+    ] {
+        for delay in 0..12 {
+            reader.pipeline(&["HSET {t}a mug 1", "DEL {t}b"])?;
+            let mut mover = redis(&cluster)?;
+            mover.pipeline(first)?;
+            mover.send(last.as_bytes())?;
+            thread::sleep(Duration::from_millis(10 * delay));
+            mover.0.get_ref().shutdown(Shutdown::Write)?;
+            _ = mover.receive();
+            assert_eq!(reader.say("EXISTS {t}a {t}b")?, ":1", "{last}");
+        }
+    }
+    Ok(())
+}
+
+/// Six nodes, with the one in the east that owns the tag `t`, and the one there that does not.
+fn home_and_entry() -> Result<(Cluster, [&'static str; 2])> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
+    let owners = cluster.client(NODE).replicas("carts/t")?;
+    let mut east = [NODE, "east-2"];
+    east.sort_by_key(|name| owners.iter().all(|(owner, _)| owner != name));
+    cluster.slow_down(
+        &["central-1", "central-2", "west-1", "west-2"],
+        Duration::from_millis(5),
+    )?;
+    Ok((cluster, east))
+}
+
+/// Queues a transaction through each of two nodes, which writes what the other watches.
+fn queue_rivals(cluster: &Cluster, nodes: [&str; 2]) -> Result<Vec<Redis>> {
+    let queue = |side: usize| {
+        let mut redis = Redis::connect(cluster.node(nodes[side]).redis_addr)?;
+        redis.call(&format!("WATCH {{t}}{side}"))?;
+        redis.pipeline(&["MULTI", &format!("SET {{t}}{} 1", 1 - side)])?;
+        Ok(redis)
+    };
+    (0..2).map(queue).collect()
+}
+
+fn count_winners(rivals: Vec<Redis>) -> Result<usize> {
+    let has_won = |mut it: Redis| Ok(usize::from(it.receive()?.to_string().starts_with('[')));
+    rivals.into_iter().map(has_won).sum()
+}
+
+#[test]
+fn one_node_orders_watched_transactions_while_their_home_is_down() -> Result<()> {
+    let (mut cluster, [home, entry]) = home_and_entry()?;
+    cluster.kill(home)?;
+    let mut winners = Vec::new();
+    for _ in 0..30 {
+        let mut rivals = queue_rivals(&cluster, [entry; 2])?;
+        rivals.iter_mut().try_for_each(|it| it.send(b"EXEC\r\n"))?;
+        winners.push(count_winners(rivals)?);
+    }
+    assert_eq!(winners.iter().max(), Some(&1), "{winners:?}");
+    Ok(())
+}
+
+#[test]
+fn a_transaction_whose_holds_lapse_does_not_succeed_beside_its_rival() -> Result<()> {
+    let (mut cluster, [home, entry]) = home_and_entry()?;
+    cluster.slow_down(&[entry], Duration::from_millis(10))?;
+    for delay in 1..12 {
+        let mut rivals = queue_rivals(&cluster, [entry, home])?;
+        rivals[0].send(b"EXEC\r\n")?;
+        thread::sleep(Duration::from_millis(10 * delay));
+        cluster.pause(entry)?;
+        rivals[1].send(b"EXEC\r\n")?;
+        thread::sleep(Duration::from_millis(800));
+        cluster.resume(entry)?;
+        assert!(count_winners(rivals)? < 2);
+    }
     Ok(())
 }
