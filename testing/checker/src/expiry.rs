@@ -24,6 +24,14 @@ struct Cart<'h> {
     /// The writes that may have been stored.
     writes: Vec<&'h Operation>,
     deadlines: Vec<Deadline<'h>>,
+    emptyings: Vec<Emptying<'h>>,
+}
+
+/// A moment at which saved removals had ended every line that any write can have made.
+struct Emptying<'h> {
+    /// The one that was answered at that moment.
+    last: &'h Operation,
+    removals: Vec<&'h Operation>,
 }
 
 /// A write that sets a deadline, and when that may pass. Both are `Time::MAX` for never.
@@ -180,6 +188,7 @@ impl<'h> Cart<'h> {
             by_id,
             writes,
             deadlines: Vec::new(),
+            emptyings: Vec::new(),
         };
         let deadline = |write: &&'h Operation| {
             let (earliest, latest) = match (lifetime_of(write)?, write.reported) {
@@ -194,7 +203,73 @@ impl<'h> Cart<'h> {
             })
         };
         cart.deadlines = cart.writes.iter().filter_map(deadline).collect();
+        cart.emptyings = cart.find_emptyings();
         cart
+    }
+
+    fn find_emptyings(&self) -> Vec<Emptying<'h>> {
+        let added_once = self.items_added_once();
+        let first_removal = |item: &str, write: &Operation| {
+            // A retry may make a copy that the removal did not see, so any item with several writes counts as never removed.
+            added_once
+                .iter()
+                .find(|(name, add)| *name == item && add.id == write.id)?;
+            let ends_it = |it: &&Operation| self.survives(it) && self.has_removed(it, item);
+            self.writes
+                .iter()
+                .copied()
+                .filter(ends_it)
+                .min_by_key(|it| it.end)
+        };
+        let lines = Vec::from_iter(self.writes.iter().flat_map(|write| {
+            let items = changes_of(write).iter().filter_map(item_made_by);
+            items.map(|item| (write.start, first_removal(item, write)))
+        }));
+        let emptying = |last: &'h Operation| {
+            let earlier = lines.iter().filter(|(start, _)| *start < last.end);
+            let removals = earlier.map(|(_, removal)| removal.filter(|it| it.end <= last.end));
+            Some(Emptying {
+                last,
+                removals: removals.collect::<Option<_>>()?,
+            })
+        };
+        lines
+            .iter()
+            .filter_map(|(_, removal)| emptying((*removal)?))
+            .collect()
+    }
+
+    /// Whether the cart was emptied between a deadline and an add, by removals that every read which could find it passed must reflect.
+    fn is_dropped_before(&self, deadline: &Deadline, add: &Operation, view: &View) -> bool {
+        let Setup { n, clock_error, .. } = self.history.setup;
+        let passes = deadline.earliest.saturating_sub(clock_error.unwrap_or(0));
+        // What a read has shown as expired stays so, and a write may read too.
+        let later = self.by_id.values().filter(|it| it.end >= passes);
+        let first_look = later
+            .map(|it| it.start.max(passes))
+            .fold(view.start, Time::min);
+        let is_known = |removal: &&Operation| {
+            let has_spread = |it: &Settled| removal.end <= it.from && it.by <= first_look;
+            self.binds(removal, n / 2 + 1, view.end)
+                || (matches!(removal.outcome, Outcome::Saved { degraded: true })
+                    && self.history.settled.iter().any(has_spread))
+        };
+        matches!(deadline.write.outcome, Outcome::Saved { .. })
+            && self.emptyings.iter().any(|Emptying { last, removals }| {
+                deadline.write.end <= last.start
+                    && last.end <= add.start
+                    && last.end < passes
+                    && removals.iter().all(is_known)
+            })
+    }
+
+    /// Whether a write removes the item, with a context that showed it.
+    fn has_removed(&self, write: &Operation, item: &str) -> bool {
+        changes_of(write).iter().any(|change| removes(change, item))
+            && self
+                .context_of(write)
+                .and_then(view_of)
+                .is_some_and(|context| context.shows(item))
     }
 
     /// The earliest deadline that the write's client can have meant.
@@ -209,14 +284,8 @@ impl<'h> Cart<'h> {
     fn items_added_once(&self) -> Vec<(&'h str, &'h Operation)> {
         let mut writers = std::collections::BTreeMap::<&str, Vec<&Operation>>::new();
         for write in &self.writes {
-            for change in changes_of(write) {
-                if let Change::Add(item, _)
-                | Change::Set(item, _)
-                | Change::Assign(item, _)
-                | Change::Lower(item, _) = change
-                {
-                    writers.entry(item).or_default().push(write);
-                }
+            for item in changes_of(write).iter().filter_map(item_made_by) {
+                writers.entry(item).or_default().push(write);
             }
         }
         let is_only_added = |item: &str, write: &Operation| {
@@ -338,14 +407,10 @@ impl<'h> Cart<'h> {
 
     /// A write that the view must reflect, and that removed the item with a context that showed it.
     fn removal_missed(&self, item: &str, view: &View) -> Option<OperationId> {
-        let removal = self.writes.iter().find(|write| {
-            changes_of(write).iter().any(|change| removes(change, item))
-                && self.must_reflect(view, write)
-                && self
-                    .context_of(write)
-                    .and_then(view_of)
-                    .is_some_and(|context| context.shows(item))
-        });
+        let removal = self
+            .writes
+            .iter()
+            .find(|write| self.has_removed(write, item) && self.must_reflect(view, write));
         removal.map(|write| write.id)
     }
 
@@ -382,6 +447,7 @@ impl<'h> Cart<'h> {
             deadline.write.start <= view.end
                 && deadline.earliest.saturating_sub(error) <= view.end
                 && !self.is_moved_in_time(deadline, add, view)
+                && !self.is_dropped_before(deadline, add, view)
         };
         let may_take = |Deadline { write, latest, .. }: &Deadline| {
             let was_shown = self
@@ -486,6 +552,16 @@ fn lifetime_of(operation: &Operation) -> Option<Option<Time>> {
             Change::Expire(lifetime) => Some(*lifetime),
             _ => lifetime,
         })
+}
+
+fn item_made_by(change: &Change) -> Option<&str> {
+    match change {
+        Change::Add(item, _)
+        | Change::Set(item, _)
+        | Change::Assign(item, _)
+        | Change::Lower(item, _) => Some(item),
+        _ => None,
+    }
 }
 
 fn may_end_deadline(change: &Change) -> bool {

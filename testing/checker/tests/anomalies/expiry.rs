@@ -162,3 +162,37 @@ fn what_was_removed_from_a_cart_with_a_deadline_stays_removed() {
         );
     }
 }
+
+#[test]
+fn removing_the_last_line_drops_the_deadline_and_removing_another_does_not() {
+    for (shown, found) in [("mug", vec![ExpiredEarly]), ("cup mug", vec![])] {
+        let mut script = mug_for_ten_seconds();
+        if shown != "mug" {
+            script.blind(add("cup", 1));
+        }
+        let read = script.read(shown);
+        script.edit(read, remove("mug"));
+        script.blind(add("pen", 1));
+        script.wait(10);
+        assert_eq!(script.if_read(""), found);
+    }
+}
+
+#[test]
+fn a_degraded_checkout_drops_a_deadline_that_it_missed_unless_a_read_has_found_that_passed() {
+    let mut script = cart();
+    script.blind(add("mug", 1));
+    let read = script.read("mug");
+    expire(&mut script, "mug", Some(10));
+    script.edit(read, Change::Clear);
+    script.history.operations.last_mut().unwrap().outcome = DEGRADED;
+    script.blind(add("pen", 1));
+    script.wait(10);
+    let after_the_heal = |script: &mut Script| {
+        script.settle();
+        script.read("");
+    };
+    assert_eq!(script.with(after_the_heal), [ExpiredEarly]);
+    script.read("");
+    assert_eq!(script.with(after_the_heal), []);
+}
