@@ -93,9 +93,22 @@ impl Lifetime {
             || self.has_missed(Sign::Flag, row)
     }
 
+    fn is_unsure(&self) -> bool {
+        matches!(self.footing, Footing::FirstInAnOutage)
+    }
+
+    /// Whether its read was degraded, but most owners have saved it, with these dots. The drops that such a read lacks are mostly older
+    /// than it, and later renewals on those owners replace it. So even if it is void, it takes the lines that it saw.
+    pub fn was_only_read_in_doubt(&self, dots: Span, row: &Row) -> bool {
+        self.is_unsure()
+            && !Sign::Flag
+                .all_in(row)
+                .covers(&Sign::Flag.on(&Row::killing([dots])))
+    }
+
     /// A string's deadline never is, since a login must end.
     pub fn is_void(&self, row: &Row) -> bool {
-        self.has_missed(Sign::Flag, row)
+        (self.is_unsure() || self.has_missed(Sign::Flag, row))
             && self.has_missed(Sign::Drop, row)
             && !row.has_line(STRING_FIELD)
     }

@@ -70,11 +70,7 @@ impl World {
         let [home, replica] = nodes.map(|it| &self.rows[it]);
         let stamp = stamp_at_home(home, ends_first, now, is_degraded(nodes));
         complete(&mut plan, context, &allocation, Some(stamp));
-        let delta = with_signs(
-            delta(&plan, context, now, &allocation),
-            context,
-            &allocation,
-        );
+        let delta = with_signs(delta(&plan, context, now, &allocation), context);
         let delta = &stamped(delta, stamp, |_| true);
 
         let is_doubted = doubts(home, delta, Belief::of(home, delta).at_home(), || now)

@@ -6,7 +6,6 @@
 
 use cartwheel_causal::{Allocation, Context, Row, STRING_FIELD, Sign};
 
-use super::footing::Footing;
 use super::records::{DEADLINE, IDLE, Lifetime, Record, is_expiry_field, is_involved};
 use super::stamping::lines;
 use super::timeline::common;
@@ -20,16 +19,12 @@ pub enum Rules {
     Signs,
 }
 
-/// A write's delta, with drops on the deadlines that it kills, and a flag on one that it gives from a degraded read.
-pub fn with_signs(mut delta: Row, context: Option<&Context>, allocation: &Allocation) -> Row {
+/// A write's delta, with drops on the deadlines that it kills.
+pub fn with_signs(mut delta: Row, context: Option<&Context>) -> Row {
     if let Some(context) = context.filter(|it| it.last_field().is_some_and(is_expiry_field)) {
         let others = context.without_fields([DEADLINE, IDLE]).dots();
         let killed = common(&context.dots().without(&others), &delta.dead());
         delta = delta.merge(&Sign::Drop.on(&killed));
-    }
-    if is_involved(&delta) && !delta.has_line(STRING_FIELD) {
-        let is_unsure = |it: &Lifetime| it.footing == Footing::FirstInAnOutage;
-        delta = delta.merge(&Sign::Flag.on(&given(&delta, allocation, is_unsure)));
     }
     delta
 }
@@ -39,7 +34,7 @@ pub fn flags(delta: &Row, context: Option<&Context>, allocation: &Allocation) ->
     if delta.has_line(STRING_FIELD) {
         return Row::default();
     }
-    let mut dots = given(delta, allocation, |_| true);
+    let mut dots = given(delta, allocation);
     if let Some(context) = context {
         let seen = context.dots().without(&context.dead());
         dots = dots.merge(&common(&seen, &delta.ended()).seen());
@@ -51,9 +46,9 @@ pub fn flags(delta: &Row, context: Option<&Context>, allocation: &Allocation) ->
 }
 
 /// The dots of a write's own deadlines, as dead.
-fn given(delta: &Row, allocation: &Allocation, is_wanted: impl Fn(&Lifetime) -> bool) -> Row {
+fn given(delta: &Row, allocation: &Allocation) -> Row {
     let own = Lifetime::all_in(delta).filter(|(dots, _)| allocation.spans.contains(dots));
-    Row::killing(own.filter(|(_, it)| is_wanted(it)).map(|(dots, _)| dots))
+    Row::killing(own.map(|(dots, _)| dots))
 }
 
 fn dots_of_lines(row: &Row) -> Row {

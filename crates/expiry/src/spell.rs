@@ -50,7 +50,9 @@ pub(super) fn spells_of(row: &Row) -> Vec<Spell> {
         spell.until = spell.until.max(until);
         if !lifetime.is_blank() && lifetime.is_void(row) {
             let lapsed = union(Lapse::all_in(row).map(|(_, it)| it.hidden));
-            lifetime.covered = common(&lifetime.covered, &lapsed);
+            if !lifetime.was_only_read_in_doubt(dots, row) {
+                lifetime.covered = common(&lifetime.covered, &lapsed);
+            }
             // No cart has this birth. With none it would be blank, and never pass.
             lifetime.births = vec![Timestamp(u64::MAX)];
         } else if !lifetime.is_blank() {

@@ -141,7 +141,7 @@ impl Stamping {
         };
         let mut delta = expiry::delta(plan, context, latest, allocation);
         if self.rules == Rules::Signs {
-            delta = expiry::with_signs(delta, context, allocation);
+            delta = expiry::with_signs(delta, context);
         }
         if let Some(renewal) = self.renewal() {
             delta = delta.merge(&renewal.ending());
