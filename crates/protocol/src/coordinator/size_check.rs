@@ -19,7 +19,8 @@
 //!
 //! A value that replaces nothing is kept beside the others, and may be empty, or a quantity, which a full cart accepts.
 //! So their number has a bound of its own, [`most_surplus_values`](crate::Settings::most_surplus_values). A write that passes it is treated as over the ceiling.
-//! So is one that grows a cart whose expired lines, which may wait a whole outage to be destroyed, are over it by themselves.
+//! So is one that grows a cart whose expired lines, which may wait a whole outage to be destroyed, are over it by themselves,
+//! unless it leaves the cart small.
 //!
 //! A write that [needs numbers](crate::Write::needs_numbers) takes the first step too, if the issuer finds text. It is refused only if a read that is not degraded agrees.
 //! It waits for slow owners as long as that read does, since units that are saved beside text do not show.
@@ -27,7 +28,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use cartwheel_causal::{Allocation, Context, Lane, Line, Need, Plan, Row, Span, whole_number};
+use cartwheel_causal::{
+    Allocation, Context, Lane, Line, Need, Plan, Row, STRING_FIELD, Span, whole_number,
+};
 use cartwheel_ring::NodeId;
 use smallvec::SmallVec;
 
@@ -42,6 +45,9 @@ use crate::timing::write::{
     AWAIT_RECORD_FOR, CHECK_SIZE_UNTIL_AGE, MICROS_PER_BYTE, RECHECK_SIZE_AFTER,
 };
 use crate::{Found, Read, Refusal, Reply, Time, is_expiry_field};
+
+/// A key whose expired lines are over the ceiling has a quarter more to spare. Each further cart may take this part of what is left.
+const SHARES_OF_SPARE_ROOM: usize = 16;
 
 /// How far one write has got with the check.
 #[derive(Clone)]
@@ -160,6 +166,8 @@ impl SizeChecks {
 
         let ceiling = local.settings.ceiling();
         let hides_too_much = cart.moment.hidden_bytes > ceiling;
+        let spare = (ceiling + ceiling / 4).saturating_sub(cart.moment.hidden_bytes);
+        let small = spare / SHARES_OF_SPARE_ROOM;
         let is_degraded = cart.degraded;
         let cart = MeasuredCart::of(&cart.decoded);
         let taken = cart.row.taken_bytes().min(ceiling);
@@ -186,7 +194,8 @@ impl SizeChecks {
             let is_piling_up = piles_up(cart, &writer, local.settings.most_surplus_values())
                 || (hides_too_much
                     && !writer.plan.clears()
-                    && overflows(cart, &writer.plan, writer.context.as_ref(), 0));
+                    && overflows(cart, &writer.plan, writer.context.as_ref(), small));
+            let limit = limit_for(&writer.plan, limit, ceiling + taken);
             if !is_piling_up && !overflows(cart, &writer.plan, writer.context.as_ref(), limit) {
                 local.counters.size_checks_undecided += u64::from(is_degraded);
                 writer.size_check = SizeCheck::Passed { up_to };
@@ -373,6 +382,15 @@ impl Found {
     }
 }
 
+/// A string that fits by itself may stand beside those that were set at the same time, of which only one shows.
+fn limit_for(plan: &Plan, limit: usize, ceiling: usize) -> usize {
+    let fits_alone = || !overflows(MeasuredCart::of(&Row::default()), plan, None, limit);
+    match plan.assigned(STRING_FIELD).is_some() && fits_alone() {
+        true => ceiling,
+        false => limit,
+    }
+}
+
 /// Whether a write would leave the cart over the limit, and larger than it was.
 ///
 /// One that only changes the quantities of existing lines never does, though 10 is a byte longer than 9: a shopper must
@@ -451,6 +469,34 @@ mod tests {
         Change::Remove {
             field: field.as_bytes().into(),
         }
+    }
+
+    #[test]
+    fn a_string_that_fits_is_not_refused_for_a_rival_that_it_has_not_seen() {
+        let string = |bytes| {
+            Plan::of([
+                Change::Clear,
+                Change::Set {
+                    field: STRING_FIELD.into(),
+                    value: vec![b'x'; bytes].into(),
+                },
+            ])
+        };
+        let (rival, context) = (string(600), Context::default());
+        let mut dots = unissued_dots(&Vec::from_iter(rival.needs()));
+        dots.spans[0].lane = Lane(1);
+        let row = rival.delta(None, &dots);
+        let is_refused = |plan: Plan, ceiling| {
+            overflows(
+                MeasuredCart::of(&row),
+                &plan,
+                Some(&context),
+                limit_for(&plan, 1000, ceiling),
+            )
+        };
+        assert!(!is_refused(string(600), 4000));
+        assert!(is_refused(string(1001), 4000));
+        assert!(is_refused(string(600), 1100));
     }
 
     #[test]

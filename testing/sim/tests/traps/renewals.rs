@@ -572,6 +572,9 @@ fn lines_that_cannot_be_destroyed_do_not_pile_up_without_end() {
     let bytes = cluster.stored(a, &key).cart_bytes();
     assert!(bytes < 5 * (64 << 10), "the row has {bytes} bytes");
 
+    // The key shows nothing, so it still takes a small cart.
+    cluster.save(a, &key, add("mug", 1));
+
     // A clear makes room, since it also ends what is hidden.
     let mut refill = clear(cluster.read(a, &key));
     refill.changes.extend(fill(10).changes);
