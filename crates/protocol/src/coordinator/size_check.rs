@@ -482,7 +482,7 @@ mod tests {
                 },
             ])
         };
-        let (rival, context) = (string(600), Context::default());
+        let (rival, context) = (string(601), Context::default());
         let mut dots = unissued_dots(&Vec::from_iter(rival.needs()));
         dots.spans[0].lane = Lane(1);
         let row = rival.delta(None, &dots);
