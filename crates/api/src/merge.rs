@@ -189,7 +189,8 @@ impl Merge {
             let receiver = carts.shopper.as_ref().map(|it| Receiver {
                 shown: (*it.decoded).clone(),
                 expired: it.moment.hidden().clone(),
-                is_degraded: it.degraded,
+                // The small side of a split may have removed what a majority shows.
+                is_degraded: it.degraded || it.moment.misses_an_owner,
             });
             match attempt.next_into(&receiver.unwrap_or_default(), &stored, moment.hidden(), now) {
                 Step::Yield => return Err(Inexact::Contested.into()),

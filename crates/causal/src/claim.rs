@@ -135,7 +135,7 @@ struct Claim {
     brought: Row,
     /// Those that are dead in it, because a twin or a larger `set` is brought instead.
     dropped: Row,
-    /// Tells the attempts with one idempotency key from others. It is 0 for those with none.
+    /// Tells the attempts with one idempotency key and one set of terms from others. It is 0 for those with neither.
     request: u64,
 }
 
@@ -282,7 +282,7 @@ impl Attempt {
     }
 
     fn request(&self) -> u64 {
-        self.receipt.map_or(0, |it| it.lane.0)
+        self.receipt.map_or(0, |it| it.lane.0) ^ u64::from(self.terms.fingerprint())
     }
 
     fn claiming(&mut self, lines: &Row, replaced: &[&Entry], standing: Standing) -> Step {

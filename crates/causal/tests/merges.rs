@@ -638,3 +638,48 @@ fn a_guest_does_not_grow_with_the_logins_that_have_merged_it() {
     let (early, late) = (log_in(0..10), log_in(10..200));
     assert!(late < 2 * early, "the guest's row has grown to {late}");
 }
+
+#[test]
+fn a_whole_merge_with_no_key_is_no_retry_of_one_that_had_items() {
+    let mut world = World::with_guest(&[add("mug", 2), add("pen", 1), add("tea", 1)]);
+    let first = world.begin(ADA, None);
+    world.logins[first].attempt.terms.items = Some([b"mug", b"pen"].map(|it| it[..].into()).into());
+    while !matches!(world.logins[first].next, Next::Clear(..)) {
+        world.step(first);
+    }
+    world.write(2, &[remove("mug")]);
+    world.merge(ADA, None);
+    assert_eq!(world.moved("mug"), 2);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "the mugs are in neither cart"]
+    fn a_half_moved_line_outlasts_a_move_back_a_decrement_and_a_new_move() {
+        for actor in 1..5 {
+            let mut world = World::default();
+            world.write(actor, &[add("mug", 2)]);
+            world.merge_halfway(ADA);
+            let mut back = Attempt::new(GUEST, &[ADA as u8], Some(b"back"), 9 << 40);
+            let ada = &mut world.shoppers[ADA];
+            while ada.hiding_moves().has_line(b"mug") {
+                *ada = ada.merge(&match back.next(ada, &Row::default(), NOW) {
+                    Step::Claim(claim) => claim,
+                    Step::Move { graft, clearing } => {
+                        world.guest = world.guest.merge(&graft);
+                        clearing
+                    }
+                    Step::Yield => panic!("there is no rival"),
+                });
+            }
+            let lowering = world.guest.lowering(&Default::default(), b"mug", 2);
+            world.write(7, &[lowering.unwrap().change]);
+            world.merge(ADA, Some(b"again"));
+            let mugs =
+                [&world.guest, &world.shoppers[ADA]].map(|it| it.hiding_moves().quantity(b"mug"));
+            assert_ne!(mugs, [0, 0], "the mugs are in neither cart");
+        }
+    }
+}

@@ -127,7 +127,7 @@ fn no_way_to_empty_a_guests_cart_beyond_a_cut_takes_a_line_from_the_shopper() ->
         ("a", &["DEL a"]),
         ("b", &["HDEL b hat mug"]),
         ("c", &["HDEL c hat", "HDEL c mug"]),
-        ("d", &["HDEL d hat"]),
+        ("d", &[]),
     ];
     let mut cluster = six_nodes()?;
     for (guest, _) in ways {
@@ -145,6 +145,8 @@ fn no_way_to_empty_a_guests_cart_beyond_a_cut_takes_a_line_from_the_shopper() ->
             .send("POST", &path, &[], &[])?
             .json()
     };
+    // This one comes before its login, and shows that corrections are made.
+    shop.call("HDEL d hat")?;
     for (guest, commands) in ways {
         cluster.client("west-1").add(guest, "pen", 1)?.json()?;
         log_in(&cluster, guest, "")?;
@@ -179,4 +181,19 @@ fn removing_a_line_with_a_context_from_before_the_merge_leaves_it_to_the_shopper
     let cart = central.cart("ada")?.json()?;
     assert_eq!(cart["items"], json!({"hat": 1, "mug": 2}));
     Ok(())
+}
+
+/// The small side may have checked the shopper's mugs out.
+#[test]
+fn max_on_the_large_side_leaves_the_guest_its_line_once_the_cut_is_noticed() -> Result<()> {
+    let mut cluster = six_nodes()?;
+    let mut redis = redis(&cluster)?;
+    redis.say("HSET ada mug 5")?;
+    cluster.cut_off(&cluster.names_in("west"))?;
+    cluster.wait_for("a login to leave the mugs", |_| {
+        redis.say("HSET guest mug 3")?;
+        let reply = redis.say("CART.MERGE ada guest MAX")?;
+        ensure!(reply.starts_with("[:0 ") && redis.say("HGET guest mug")? == "3");
+        Ok(())
+    })
 }
