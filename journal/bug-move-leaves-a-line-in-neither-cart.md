@@ -1,6 +1,6 @@
 # A move could leave a line in neither cart
 
-*2027-01-09. Status: fixed. Found by independent testing by a model, of carts and of suspected losses.*
+*2027-01-09. Status: fixed, but for two cases. Found by independent testing by a model, of carts and of suspected losses.*
 
 ## How it showed
 
@@ -22,6 +22,14 @@ A line leaves its source only if this request knows that the receiving cart has 
 - With `max` or `plain`, a line stays if the receiving cart's own is under a claim, or was seen by a degraded read.
 
 To refuse those merges would have been simpler, but fails logins in every split.
+
+A second independent test found two more ways, which are fixed. A majority's read can miss a checkout on the small side, so a line also stays if an owner of the receiving cart is silent
+(`max_on_the_large_side_leaves_the_guest_its_line_once_the_cut_is_noticed`). And a whole merge with no key passed for the retry of one with `items`, so the request includes the terms (`a_whole_merge_with_no_key_is_no_retry_of_one_that_had_items`).
+
+## What remains
+
+The large side can still lose such a line before it has noticed the cut. And dots that the receiving cart has moved on count as delivered, even if they went back to this guest and a decrement took them there
+(`a_half_moved_line_outlasts_a_move_back_a_decrement_and_a_new_move`, expected to fail). No fix for these has been tried.
 
 ## Cost
 
