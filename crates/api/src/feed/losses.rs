@@ -116,3 +116,55 @@ impl Losses {
         }
     }
 }
+
+/// An open bug of `docs/known-issues.md`. The test asks for the right answer, and is expected to fail.
+#[cfg(test)]
+mod known_issues {
+    use cartwheel_ring::ClusterHasher;
+
+    use super::*;
+    use crate::feed::cursor::{Position, Progress, Shard, Standing};
+
+    #[test]
+    #[should_panic = "the loss goes unnoticed"]
+    fn a_reader_is_told_if_the_only_list_that_had_a_delete_is_lost() {
+        let names = ["east", "central", "west"];
+        let layout = Layout {
+            datacenters: names.map(String::from).into(),
+            replicas_per_dc: 1,
+            partitions: 1,
+            hasher: ClusterHasher::new([7; 16]),
+        };
+        let mut members = Members::default();
+        for name in names {
+            members.merge(Member::new(name, name).into());
+        }
+        let [east, central, west] = names.map(NodeId::of);
+        let is_told = |gaps: &[NodeId]| {
+            let mut cursor = Cursor::new(Shard { number: 0, of: 1 });
+            cursor.incomplete.extend([central, west].map(short_name));
+            let position = Position {
+                place: 0,
+                name: 0,
+                taken: 0,
+            };
+            let progress = Progress {
+                position,
+                standing: Standing::Drained,
+                has_gap: false,
+            };
+            cursor
+                .lists
+                .extend([east, central, west].map(|id| (id, progress)));
+            let losses = Losses {
+                cursor,
+                gaps: gaps.iter().copied().collect(),
+                away: BTreeSet::new(),
+                heirs_have_all: true,
+            };
+            losses.cost_a_change(&layout, &members, &Ring::new(&layout, &members))
+        };
+        assert!(is_told(&[east, central]) && !is_told(&[]));
+        assert!(is_told(&[east]), "the loss goes unnoticed");
+    }
+}
