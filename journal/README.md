@@ -143,6 +143,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ## Testing
 
+- [Tests that ask for less since the fixes of level 12](looser-tests-at-level-12.md).
 - [The simulator](simulation.md): the production protocol runs from a seed under two checkers, and planted bugs prove that the checks can fail.
 - [Simulating slowness](simulating-slowness.md): links, disks and processors got rates and queues, after a million clean runs had missed three real bugs.
 - [Honest stories](honest-stories.md): stories pick traffic by meaning, and fail if their fault never happened. Before, two thirds passed with their messages renamed.
@@ -262,6 +263,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Wrong answers
 
+- [A renewal that saw no cart cost the cart its deadline](bug-blind-renewal-shakes-a-deadline.md) (fixed).
 - [A merge was refused while its connection wrote to the guest](bug-merge-refused-on-a-shared-connection.md) (fixed): it now looks only for writes from before it began.
 - [Two checkouts both got the cart as its owner changed](bug-two-keepers-in-a-move.md) (fixed): the former keeper hands its turns over.
 - [A rolling change of R and W read stale](bug-rolling-change-of-quorums.md) (fixed): members tell each other their quorums.

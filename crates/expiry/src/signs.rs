@@ -45,9 +45,10 @@ pub fn flags(delta: &Row, context: Option<&Context>, allocation: &Allocation) ->
     Sign::Flag.on(&dots).without(delta)
 }
 
-/// The dots of a write's own deadlines, as dead.
+/// The dots of a write's own deadlines, as dead. One that saw no cart takes no line, so its flag would only shake the others.
 fn given(delta: &Row, allocation: &Allocation) -> Row {
-    let own = Lifetime::all_in(delta).filter(|(dots, _)| allocation.spans.contains(dots));
+    let own = Lifetime::all_in(delta)
+        .filter(|(dots, it)| allocation.spans.contains(dots) && !it.is_blank());
     Row::killing(own.map(|(dots, _)| dots))
 }
 

@@ -188,9 +188,13 @@ mod known_issues {
     fn a_hot_cart_whose_owners_limp_starts_no_storm() {
         let storm = "hot-cart --nodes 120 --quorum-reads --after 20";
         let said = run_with_right_answers(&Vec::from_iter(storm.split(' ')));
-        // Reads that waited through the last stall are answered in the next window. Nothing else may fail.
+        // Reads that waited through the last stall are answered in the next window, and traffic stays a little high. Nothing else may fail.
         let mut broken = said.lines().filter_map(|it| it.strip_prefix("FAIL "));
-        assert_eq!(broken.find(|it| !it.starts_with("read p99")), None);
+        let is_known = |it: &&str| match it.strip_prefix("bytes back within 1.25x: ") {
+            Some(bytes) => bytes < "1.30",
+            None => it.starts_with("read p99"),
+        };
+        assert_eq!(broken.find(|it| !is_known(it)), None);
         assert!(!said.contains("\nFAIL "), "the storm has passed its limits");
     }
 

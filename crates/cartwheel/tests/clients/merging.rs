@@ -274,9 +274,13 @@ fn merge_when_all_are_back(redis: &mut Redis, command: &str) -> Result<String> {
 }
 
 fn merge_in_the_end(redis: &mut Redis, command: &str) -> Result<()> {
-    let reply = merge_when_all_are_back(redis, command)?;
-    assert!(reply.starts_with("[:0 "), "{reply}");
-    Ok(())
+    // Its correction of the guest's cart is a write, which is degraded while an owner still seems to be missing.
+    wait_for("a merge that is not degraded", PATIENCE, || {
+        let reply = merge_when_all_are_back(redis, command)?;
+        anyhow::ensure!(reply != "[:1 $-1]");
+        assert!(reply.starts_with("[:0 "), "{reply}");
+        Ok(())
+    })
 }
 
 fn three_nodes_and_a_rigged_disk(stalling: &str) -> Result<Cluster> {

@@ -192,6 +192,8 @@ fn the_last_of_several_joiners_waits_for_the_first_owner_and_for_no_stranger() {
     untouched
         .iter()
         .for_each(|key| assert_eq!(read_from_all(&mut cluster, b, key), "1 mug"));
+    assert_eq!(cluster.counters().get("reads_with_caretakers"), 0);
+    assert_eq!(cluster.counters().get("reads_with_caretakers"), 0);
     cluster.finish();
 }
 

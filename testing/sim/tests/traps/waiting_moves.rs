@@ -63,6 +63,7 @@ fn a_joiner_that_takes_itself_for_a_founder_is_told_to_wait() {
     let joiner = cluster.join_with_care(0);
     cluster.run_for(seconds(20));
     assert_all_readable(&mut cluster, &keys);
+    assert_eq!(owned(&cluster, joiner), 0);
     cluster.finish();
     assert!(owned(&cluster, joiner) > 0);
 }
