@@ -14,3 +14,5 @@ A model that wrote none of the changes read every changed test but the last two 
 | The bound on a backfill's receipts | Its unit test went with the branch for stand-ins | |
 | `a_hot_cart_whose_owners_limp_starts_no_storm`, an expected failure | Bytes may stay under 1.30 times steady, and are at 1.26. The limit is 1.25 | Not traced. The cart now keeps flags, and the dates of removals |
 | The last merges in `clients/merging.rs` | One that moves nothing and says `degraded` is repeated | In 3 runs of 32, just after a heal, its write to the guest's cart was degraded |
+
+The searches list 25 seeds with a late write, where they listed 20. Those with deadlines went from 8 to 13. A degraded removal now takes one more round, but we traced none of them.

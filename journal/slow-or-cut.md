@@ -54,4 +54,4 @@ We tried one, on 61 nodes behind 8 and 16 kB/s: an idle pair whose stream answer
 and 17 to 34 nodes were always unsettled, mostly while parting from pairs. It was not kept. A cure must slow all of a node's upkeep together, and give up knowing of a heal within 2 s on such a link.
 
 Seed 1859 fails in the same way with 28 members, nine of them behind 19 kB/s. In its last minute, 25,000 of the channel's datagrams and 10,500 pings were dropped. It passed on two builds just before,
-and seed 1000000000007 failed so on one of those. We did not find out whether [the third cure of the heal's stall](heal-stall.md) made this likelier. It is expected to fail, so its history is no longer checked.
+and seed 1000000000007 failed so on one of those. We did not find out whether [the third cure of the heal's stall](heal-stall.md) made this likelier. It passes again since the fixes of level 12, which did nothing for this bug: seed 1950 failed so on a build among them.

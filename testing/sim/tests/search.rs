@@ -14,7 +14,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// seed another run, and `scripts/late-seeds` then writes the list again.
 const LATE_SEEDS: &str = include_str!("late-seeds.txt");
 
-/// An open bug, with a test of its own: see `journal/slow-or-cut.md`.
+/// Some builds never settle under this seed: see `journal/slow-or-cut.md`.
 const THIN_LINK_SEED: u64 = 1859;
 
 /// Fails unless exactly the listed seeds have a late write, and no seed breaks any other promise.
@@ -35,10 +35,7 @@ fn check(seeds: Range<u64>) -> Report {
     }
     let mut surprises = Vec::new();
     for failure in &report.failures {
-        let has_own_test = failure.seed == THIN_LINK_SEED
-            && seeds.start != THIN_LINK_SEED
-            && failure.why.starts_with("the cluster never settles");
-        if !(has_own_test || failure.is_only_late && listed.contains(&failure.seed)) {
+        if !(failure.is_only_late && listed.contains(&failure.seed)) {
             surprises.push(failure.to_string());
         }
         listed.retain(|seed| *seed != failure.seed);
@@ -117,7 +114,6 @@ fn a_large_cluster_settles_across_a_link_that_stays_full() {
 }
 
 #[test]
-#[should_panic(expected = "the cluster never settles")]
 fn a_data_center_of_nine_settles_behind_a_link_that_stays_full() {
     check(THIN_LINK_SEED..THIN_LINK_SEED + 1);
 }
