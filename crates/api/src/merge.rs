@@ -66,6 +66,8 @@ struct Carts {
     guest: Found,
     /// `None` if it could not be read.
     shopper: Option<Found>,
+    /// The terms count on the shopper's lines, and one of her owners has not said that they stand.
+    lacks_an_owner: bool,
     _permit: Option<MemoryPermit>,
 }
 
@@ -190,7 +192,7 @@ impl Merge {
                 shown: (*it.decoded).clone(),
                 expired: it.moment.hidden().clone(),
                 // The small side of a split may have removed what a majority shows.
-                is_degraded: it.degraded || it.moment.misses_an_owner,
+                is_degraded: it.degraded || it.moment.misses_an_owner || carts.lacks_an_owner,
             });
             match attempt.next_into(&receiver.unwrap_or_default(), &stored, moment.hidden(), now) {
                 Step::Yield => return Err(Inexact::Contested.into()),
@@ -286,6 +288,7 @@ impl Merge {
         with_shopper: bool,
     ) -> Result<Carts, Failure> {
         let (mut both_bytes, mut max_bytes) = (None, SMALL_ROW_BYTES);
+        let mut lacks_an_owner = false;
         loop {
             let read = Read {
                 r: Some(majority(store)),
@@ -303,10 +306,14 @@ impl Merge {
                 return Ok(Carts {
                     guest,
                     shopper: None,
+                    lacks_an_owner,
                     _permit,
                 });
             }
+            // Only an owner's answer shows that no cut has just begun.
+            let asks_all = self.terms.depend_on_the_shopper() && !lacks_an_owner;
             let read = Read {
+                r: asks_all.then(|| store.checker.replicas()),
                 or_any_copy: !self.terms.depend_on_the_shopper(),
                 evidence: Evidence::Clocks,
                 max_bytes,
@@ -325,9 +332,14 @@ impl Merge {
                     let shopper = store::found(outcome)
                         .ok()
                         .filter(|found| found.source == Source::FitCopy);
+                    if asks_all && shopper.as_ref().is_none_or(|it| it.degraded) {
+                        lacks_an_owner = true;
+                        continue;
+                    }
                     return Ok(Carts {
                         guest,
                         shopper,
+                        lacks_an_owner,
                         _permit,
                     });
                 }

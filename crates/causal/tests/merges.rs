@@ -652,34 +652,55 @@ fn a_whole_merge_with_no_key_is_no_retry_of_one_that_had_items() {
     assert_eq!(world.moved("mug"), 2);
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic = "the mugs are in neither cart"]
-    fn a_half_moved_line_outlasts_a_move_back_a_decrement_and_a_new_move() {
-        for actor in 1..5 {
-            let mut world = World::default();
-            world.write(actor, &[add("mug", 2)]);
-            world.merge_halfway(ADA);
-            let mut back = Attempt::new(GUEST, &[ADA as u8], Some(b"back"), 9 << 40);
-            let ada = &mut world.shoppers[ADA];
-            while ada.hiding_moves().has_line(b"mug") {
-                *ada = ada.merge(&match back.next(ada, &Row::default(), NOW) {
-                    Step::Claim(claim) => claim,
-                    Step::Move { graft, clearing } => {
-                        world.guest = world.guest.merge(&graft);
-                        clearing
-                    }
-                    Step::Yield => panic!("there is no rival"),
-                });
-            }
-            let lowering = world.guest.lowering(&Default::default(), b"mug", 2);
-            world.write(7, &[lowering.unwrap().change]);
-            world.merge(ADA, Some(b"again"));
-            let mugs =
-                [&world.guest, &world.shoppers[ADA]].map(|it| it.hiding_moves().quantity(b"mug"));
-            assert_ne!(mugs, [0, 0], "the mugs are in neither cart");
+impl World {
+    /// Moves all that a shopper has to the guest, or to another shopper.
+    fn move_on(&mut self, from: usize, to: Option<usize>) {
+        let key = to.map_or(GUEST.to_vec(), |it| vec![it as u8]);
+        let mut attempt = Attempt::new(&key, &[from as u8], Some(b"on"), 9 << 40);
+        while self.shoppers[from].hiding_moves().has_line(b"mug") {
+            let delta = match attempt.next(&self.shoppers[from], &Row::default(), NOW) {
+                Step::Claim(claim) => claim,
+                Step::Move { graft, clearing } => {
+                    let cart = to.map_or(&mut self.guest, |it| &mut self.shoppers[it]);
+                    *cart = cart.merge(&graft);
+                    clearing
+                }
+                Step::Yield => panic!("there is no rival"),
+            };
+            self.shoppers[from] = self.shoppers[from].merge(&delta);
         }
+    }
+}
+
+#[test]
+fn a_half_moved_line_outlasts_a_move_back_a_decrement_and_a_new_move() {
+    for (actor, last) in (1..9).flat_map(|actor| [(actor, ADA), (actor, BOB)]) {
+        let mut world = World::default();
+        world.write(actor, &[add("mug", 2)]);
+        world.merge_halfway(ADA);
+        if last == BOB {
+            world.move_on(ADA, Some(BOB));
+        }
+        world.move_on(last, None);
+        let lowering = world.guest.lowering(&Default::default(), b"mug", 2);
+        world.write(9, &[lowering.unwrap().change]);
+        world.merge(ADA, Some(b"again"));
+        let mugs =
+            [&world.guest, &world.shoppers[ADA]].map(|it| it.hiding_moves().quantity(b"mug"));
+        assert_eq!(mugs, [0, 2]);
+    }
+}
+
+#[test]
+fn a_copy_that_was_lowered_to_nothing_counts_as_removed() {
+    for (key, mugs) in [(None, [2, 0]), (Some(&b"again"[..]), [0, 2])] {
+        let mut world = World::with_guest(&[add("mug", 2)]);
+        world.merge_halfway(ADA);
+        let ada = &mut world.shoppers[ADA];
+        let lowering = ada.lowering(&Default::default(), b"mug", 2).unwrap();
+        *ada = ada.merge(&Cart::default().write(3, ada, &[lowering.change]));
+        world.merge(ADA, key);
+        let left = world.guest.hiding_moves().quantity(b"mug");
+        assert_eq!([left, world.moved("mug")], mugs);
     }
 }

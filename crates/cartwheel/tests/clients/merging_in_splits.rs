@@ -197,3 +197,15 @@ fn max_on_the_large_side_leaves_the_guest_its_line_once_the_cut_is_noticed() -> 
         Ok(())
     })
 }
+
+#[test]
+fn max_on_the_large_side_leaves_the_guest_its_line_as_a_cut_begins() -> Result<()> {
+    let mut cluster = six_nodes()?;
+    let mut redis = redis(&cluster)?;
+    redis.call("HSET ada mug 5")?;
+    redis.call("HSET guest mug 3 hat 1")?;
+    cluster.cut_off(&cluster.names_in("west"))?;
+    redis.call("CART.MERGE ada guest MAX")?;
+    assert_eq!(redis.say("HGETALL guest")?, "[mug 3]");
+    Ok(())
+}

@@ -4,7 +4,7 @@
 
 use super::{Attempt, Claim, Entry, Step, claims_in, replaced};
 use crate::graft::{derived_actor, images_among};
-use crate::labels::Label;
+use crate::labels::{Kind, Label};
 use crate::moves::{among, meet};
 use crate::{Row, Span, details_of, is_item};
 
@@ -18,30 +18,44 @@ pub struct Receiver {
 }
 
 impl Receiver {
-    /// Whether it has had some of these dots and removed them, and shows none. Those that it has moved on were not removed.
-    fn has_removed(&self, key: &[u8], sent: &Row) -> bool {
+    /// Whether it has had some of the dots that are `sent` for one of the guest's lines, and would show none of those.
+    ///
+    /// Those that it has moved on count as delivered. But they may have come back, and a lowering may have taken them in their new
+    /// dots. So they do not if the line has lost units that are `withheld`, and that this cart never had.
+    fn has_removed(&self, key: &[u8], item: &[u8], sent: &Row, withheld: &Row) -> bool {
         let dots = Row::killing(sent.live_spans());
         let had = among(&self.shown, &dots);
+        if had.has_contents() {
+            let line = self.shown.only_fields([item].into_iter());
+            return line.labels.has_any(Kind::takes)
+                && line.quantity(item) == 0
+                && sent.quantity(item) > 0;
+        }
         // A move that has been closed leaves the dots of its graft dead.
         let onward = Row::killing(sent.graft(key).live_spans());
-        !had.has_contents()
-            && (!had.dead().is_empty() || meet(&dots, &self.expired))
-            && !meet(&onward, &self.shown)
+        let has_ended = !had.dead().is_empty() || meet(&dots, &self.expired);
+        (has_ended && !meet(&onward, &self.shown))
+            || !(had.is_empty() || withheld.without(&self.shown).is_empty())
     }
 }
 
 impl Attempt {
-    /// The items whose graft would bring nothing, since the cart has removed those very dots.
+    /// The items whose graft would bring nothing, since the cart has removed those very dots, or lowered them away.
     fn spurned<'a>(&self, cart: &Receiver, lines: &'a Row) -> Vec<&'a [u8]> {
-        let sent = self
-            .terms
-            .fit(&lines.graft(&self.guest), lines, &cart.shown);
-        let ended = among(&sent, &cart.shown.ended());
+        let whole = lines.graft(&self.guest);
+        let sent = self.terms.fit(&whole, lines, &cart.shown);
+        let known = among(&sent, &cart.shown);
+        if !known.has_contents() {
+            return Vec::new();
+        }
+        let withheld = (lines.before(&lines.bookkeeping()).graft(&self.guest)).without(&whole);
         let is_spurned = |item: &&[u8]| {
-            ended.has_line(item)
-                && cart.has_removed(&self.shopper, &sent.only_fields([*item].into_iter()))
+            let [sent, withheld] = [&sent, &withheld].map(|it| it.only_fields([*item].into_iter()));
+            cart.has_removed(&self.shopper, item, &sent, &withheld)
         };
-        items(lines).filter(is_spurned).collect()
+        (items(lines).filter(|it| known.has_line(it)))
+            .filter(is_spurned)
+            .collect()
     }
 
     /// The dots that stay with the guest: those of spurned lines, and of those for which the terms count on a line of the
