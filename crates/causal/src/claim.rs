@@ -344,6 +344,7 @@ impl Attempt {
             // If a twin that it dropped has been moved, then that is what ended the twin that it brought.
             if !meet(&claim.dropped, &dead) && !stored.was_emptied_of(&claim.dots) {
                 let surplus = claim.brought.without(&brought).without(&dead);
+                let surplus = surplus.without(&self.gone_on(cart, &dots, &surplus));
                 graft.push(surplus.without(&self.not_followed(claim, stored)));
             }
             clearing.extend([Row::killing([*dot]), claim.dots.without(&moved)]);

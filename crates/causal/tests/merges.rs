@@ -657,6 +657,8 @@ impl World {
     fn move_on(&mut self, from: usize, to: Option<usize>) {
         let key = to.map_or(GUEST.to_vec(), |it| vec![it as u8]);
         let mut attempt = Attempt::new(&key, &[from as u8], Some(b"on"), 9 << 40);
+        attempt.terms.items = Some([b"mug"[..].into()].into());
+        attempt.are_removals_dated = true;
         while self.shoppers[from].hiding_moves().has_line(b"mug") {
             let delta = match attempt.next(&self.shoppers[from], &Row::default(), NOW) {
                 Step::Claim(claim) => claim,
@@ -688,6 +690,7 @@ fn a_half_moved_line_outlasts_a_move_back_a_decrement_and_a_new_move() {
         let mugs =
             [&world.guest, &world.shoppers[ADA]].map(|it| it.hiding_moves().quantity(b"mug"));
         assert_eq!(mugs, [0, 2]);
+        assert_eq!(Moves::of(&world.shoppers[ADA]).corrections(), []);
     }
 }
 

@@ -919,6 +919,20 @@ fn a_line_that_was_saved_for_later_and_moved_back_counts_once_at_a_split_login()
 mod known_issues {
     use super::*;
 
+    /// Every owner of the shopper's cart has answered the merge.
+    #[test]
+    #[should_panic = "the mugs are in neither cart"]
+    fn max_does_not_rely_on_a_line_whose_removal_only_fallbacks_have() {
+        let mut world = World::with_guest(&[add("mug", 3)]);
+        let (mut cart, mut terms) = (Receiver::default(), Terms::default());
+        cart.shown = Cart::default().write(9, &Row::default(), &[add("mug", 5)]);
+        (world.sides[1].shoppers[ADA], terms.takes_larger) = (cart.shown.seen(), true);
+        world.merge_on(0, ADA, terms, &cart);
+        let end = world.in_the_end();
+        let found = mugs(&end.guest).or(mugs(&end.shoppers[ADA]));
+        assert_eq!(found, Some(3), "the mugs are in neither cart");
+    }
+
     #[test]
     #[should_panic = "a removed unit came back"]
     fn a_degraded_merge_with_max_follows_a_removal() {

@@ -122,6 +122,13 @@ impl Attempt {
         Some(Step::Claim(Row::merge_all(&mut parts)))
     }
 
+    /// The part of a `surplus` that the cart has moved on, and that is `live` in the guest's, where a lowering takes it. It may have come
+    /// back as the very units which that lowering has left, and corrections would follow it there.
+    pub(super) fn gone_on(&self, cart: &Receiver, live: &Row, surplus: &Row) -> Row {
+        let moved = among(surplus, &cart.shown.hidden_by_moves().unwrap_or_default());
+        Row::killing(images_among(&self.guest, live, &moved))
+    }
+
     /// What an earlier claim brought, and this attempt leaves to the shopper although it has ended in the guest's cart. Only the retry
     /// of a whole merge follows a removal. Any merge follows a new quantity that it brings itself.
     pub(super) fn not_followed(&self, claim: &Claim, guest: &Row) -> Row {
