@@ -188,7 +188,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A grown cluster confirmed a write on one disk](bug-grown-cluster-saves-on-one-disk.md) (fixed where nodes can write beside the cluster file).
 - [A machine started nodes of the old cluster beside a restore](bug-machine-passes-over-a-restore.md) (fixed): it now refuses, and new nodes that their seeds reject take no writes.
 - [An export lacked a value that was renamed onto another key](bug-export-misses-a-rename.md) (fixed): its second pass now takes changed values too.
-- [A move could leave a line in neither cart](bug-move-leaves-a-line-in-neither-cart.md) (fixed, but for two cases): a line now leaves its cart only if the other has it.
+- [A move could leave a line in neither cart](bug-move-leaves-a-line-in-neither-cart.md) (fixed, but for one case): a line now leaves its cart only if the other has it.
 - [A memory snapshot can lose a saved write](bug-revert-loses-a-write.md) (fixed, unless the node's witness is put back too: then writes that look alike, which no bounded row can tell apart, can be lost, and an older removal can miss its item).
 - [After a revert, a saved decrement is undone where its units have moved](bug-moved-units-come-back.md) (fixed).
 - [After a revert, a pile with many issuers loses even its last put](bug-pile-of-many-lanes-loses-a-put.md) (fixed, but for one case): they share 64 hashes.

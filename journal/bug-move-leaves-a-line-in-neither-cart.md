@@ -1,6 +1,6 @@
 # A move could leave a line in neither cart
 
-*2027-01-09. Status: fixed, but for two cases. Found by independent testing by a model, of carts and of suspected losses.*
+*2027-01-09. Status: fixed, but for one case. Found by independent testing by a model, of carts and of suspected losses.*
 
 ## How it showed
 
@@ -26,14 +26,22 @@ To refuse those merges would have been simpler, but fails logins in every split.
 A second independent test found two more ways, which are fixed. A majority's read can miss a checkout on the small side, so a line also stays if an owner of the receiving cart is silent
 (`max_on_the_large_side_leaves_the_guest_its_line_once_the_cut_is_noticed`). And a whole merge with no key passed for the retry of one with `items`, so the request includes the terms (`a_whole_merge_with_no_key_is_no_retry_of_one_that_had_items`).
 
+That test found two further ways, and reading the code a third. They were fixed later.
+
+- Dots that the receiving cart had moved on counted as delivered, even if they had come back to the guest and a decrement had taken them there. They no longer count if the guest's line has lost units that the receiving cart never had.
+  That was half of it: 7 of 13 real carts still lost the line, seconds later. There the decrement had taken the original units. The merge took their first copy back, and two corrections followed that round to the units which it had just moved.
+  So a decrement is not followed into units that have moved on (`a_half_moved_line_outlasts_a_move_back_a_decrement_and_a_new_move`).
+- A first copy that was lowered to zero is still live, and passed for a line (`a_copy_that_was_lowered_to_nothing_counts_as_removed`).
+- The large side trusted its read until it had noticed the cut. With `max` or `plain` it now asks every owner (`max_on_the_large_side_leaves_the_guest_its_line_as_a_cut_begins`).
+
 ## What remains
 
-The large side can still lose such a line before it has noticed the cut. And dots that the receiving cart has moved on count as delivered, even if they went back to this guest and a decrement took them there
-(`a_half_moved_line_outlasts_a_move_back_a_decrement_and_a_new_move`, expected to fail). No fix for these has been tried.
+No read finds a removal that only fallbacks beyond a cut have (`max_does_not_rely_on_a_line_whose_removal_only_fallbacks_have`, expected to fail).
+`max` could bring all of the guest's units, with tickets that see only the shopper's. Corrections would then have to end those tickets, and `plain` would still need a cure. We did not build it.
 
 ## Cost
 
-A line may stay in both carts until it is moved again. No move records such a line, so what `max` has added to it follows no removal (`a_degraded_merge_with_max_follows_a_removal`, expected to fail). Giving new dots takes a few more rounds. A merge that is not degraded saves its last write on a majority, even with `w=1`.
+A line may stay in both carts until it is moved again. No move records such a line, so what `max` has added to it follows no removal (`a_degraded_merge_with_max_follows_a_removal`, expected to fail). A merge with `max` or `plain` waits for the farthest owner, which takes about 1.75 s as a cut begins, and reads twice while one is away. Giving new dots takes a few more rounds. A merge that is not degraded saves its last write on a majority, even with `w=1`.
 
 ## Tests
 

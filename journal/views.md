@@ -58,3 +58,18 @@ A line with over 53 views may count a lowering in full, if that is older than 32
 
 The three wrong histories are such cases, and with no joins all 480 are exact. Two end in a removal and a `set` that had missed 85 and 68 lowerings. In the third, the 32 others were made on both sides of a cut,
 and the error came with the join itself, on a side that lacked the other's latest writes. The proof shows that some limit is needed. That it is 32 is our choice.
+
+## Without the bound
+
+We later took the joins out, to see what exactness costs. `a_lowering_that_is_older_than_32_others_takes_only_units_that_it_saw` then passes. A line gains five and loses one, again and again, through three issuers.
+These are single runs, in the test profile on a busy machine:
+
+| Rises | Bytes | An add and a lowering | To decode, read and make a context |
+|--:|--:|--:|--:|
+| 64 | 231 | 0.14 ms | 0.16 ms |
+| 256 | 763 | 0.8 ms | 0.6 ms |
+| 1,024 | 2,879 | 4.3 ms | 4.0 ms |
+| 4,096 | 11,328 | 18 ms | 16 ms |
+
+Time runs out long before the cart's 1 MiB does. A hot counter would have its owners spend 16 ms on each read within seconds, and more for good, while their other keys wait. Any higher bound also fails the tests that hold a busy line to 555 bytes,
+and only moves the wrong answer. So the joins stay. To join nothing while an owner is away would cure splits, at the same cost in every outage, and was not built.
