@@ -1,4 +1,4 @@
-//! An answer or a state that is a little too large for a datagram goes as several.
+//! A reply or a state that is a little too large for a datagram goes as several.
 //!
 //! A stream repairs a lost packet only after a round trip, where the quick track hides it. A connection's replies wait for each
 //! other, so the few reads of long carts would decide how long all of them take.
@@ -14,7 +14,7 @@ use crate::item::Item;
 /// It leaves room for the piece's own fields.
 const PIECE_BYTES: usize = SMALL_ITEM_BYTES - 8;
 const MAX_BYTES: usize = 32 * PIECE_BYTES;
-pub(crate) const MAX_ANSWER_BYTES: usize = 8 * PIECE_BYTES;
+pub(crate) const MAX_REPLY_BYTES: usize = 8 * PIECE_BYTES;
 
 /// A part of an encoded item. Those of one item follow each other in one session.
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -51,8 +51,9 @@ pub(crate) mod write {
     pub const MICROS_PER_BYTE: usize = 2;
     /// An add that has to read its line for its answer waits for that until this age.
     pub const RECOUNT_UNTIL_AGE: Duration = millis(1900);
-    /// One that was saved too late for that waits for this long.
+    /// One that was saved too late for that waits for this long, but not beyond this age.
     pub const LATE_RECOUNT: Duration = millis(800);
+    pub const LATE_RECOUNT_UNTIL_AGE: Duration = millis(2900);
     /// go-redis resends at this age. An add that is saved even later waits for its owners' round trip as well.
     pub const CLIENTS_PATIENCE: Duration = millis(3000);
 

@@ -1,6 +1,8 @@
 //! Random search, as CI runs it.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use cartwheel_sim::search::{
     FIRST_EXPIRY_SEED, FIRST_FULL_CART_SEED, FIRST_LARGE_SEED, FIRST_OLD_CONTEXT_SEED,
@@ -17,35 +19,50 @@ const LATE_SEEDS: &str = include_str!("late-seeds.txt");
 /// Some builds never settle under this seed: see `journal/slow-or-cut.md`.
 const THIN_LINK_SEED: u64 = 1859;
 
-/// Fails unless exactly the listed seeds have a late write, and no seed breaks any other promise.
+/// `scripts/late-seeds` lists no seed with a write that takes longer. The slowest links of a search have round trips of 8 s.
+const LATEST_LISTED: Duration = Duration::from_secs(35);
+
+/// Each listed seed, with the time that its writes may take.
+fn listed_bounds(seeds: &Range<u64>) -> BTreeMap<u64, Duration> {
+    let parse = |line: &str| {
+        let (seed, rest) = line.split_once(": within ")?;
+        let millis = rest.split_once(" ms: ")?.0.parse().ok()?;
+        Some((seed.parse().ok()?, Duration::from_millis(millis)))
+    };
+    (LATE_SEEDS.lines())
+        .map(|line| parse(line).expect("a line begins `SEED: within N ms: `"))
+        .filter(|(seed, _)| seeds.contains(seed))
+        .collect()
+}
+
+/// Fails unless exactly the listed seeds have a late write, each within its bound, and no seed breaks any other promise.
 fn check(seeds: Range<u64>) -> Report {
-    let mut listed: Vec<u64> = (LATE_SEEDS.lines())
-        .map(|line| line.split(':').next().unwrap().parse().unwrap())
-        .filter(|seed| seeds.contains(seed))
-        .collect();
     let report = search(seeds.clone(), cartwheel_sim::cores(), |report| {
-        report.failures.iter().filter(|it| !it.is_only_late).count() >= 3
+        let others = report.failures.iter().filter(|it| it.only_late.is_none());
+        others.count() >= 3
     });
-    if std::env::var_os("CARTWHEEL_LIST_LATE_SEEDS").is_some() {
-        listed.clear();
-        for late in report.failures.iter().filter(|it| it.is_only_late) {
-            println!("late seed {}: {:.200}", late.seed, late.why);
-            listed.push(late.seed);
+    let mut listed = BTreeMap::new();
+    if std::env::var_os("CARTWHEEL_LIST_LATE_SEEDS").is_none() {
+        listed = listed_bounds(&seeds);
+    } else {
+        for late in &report.failures {
+            if let Some(took) = late.only_late.filter(|took| *took <= LATEST_LISTED) {
+                let (seed, millis) = (late.seed, took.as_micros().div_ceil(1000) as u64);
+                println!("late seed {seed}: within {millis} ms: {:.200}", late.why);
+                listed.insert(seed, Duration::from_millis(millis));
+            }
         }
     }
     let mut surprises = Vec::new();
     for failure in &report.failures {
-        if !(failure.is_only_late && listed.contains(&failure.seed)) {
-            surprises.push(failure.to_string());
+        match failure.only_late.zip(listed.remove(&failure.seed)) {
+            Some((took, bound)) if took <= bound.min(LATEST_LISTED) => {}
+            Some((_, bound)) => surprises.push(format!("{failure}\nIts bound is {bound:?}.")),
+            None => surprises.push(failure.to_string()),
         }
-        listed.retain(|seed| *seed != failure.seed);
     }
-    listed.retain(|seed| *seed < seeds.start + report.seeds);
-    surprises.extend(
-        listed
-            .iter()
-            .map(|seed| format!("seed {seed} is listed as late, but passed")),
-    );
+    let passed = listed.range(..seeds.start + report.seeds);
+    surprises.extend(passed.map(|(seed, _)| format!("seed {seed} is listed as late, but passed")));
     assert!(
         surprises.is_empty(),
         "{}\nIf a change to the protocol has only moved the late writes to other seeds, run scripts/late-seeds.",

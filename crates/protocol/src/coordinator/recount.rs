@@ -21,7 +21,9 @@ use crate::message::Id;
 use crate::report::reported_part;
 use crate::serve::{Peers, Request, Standing, Tag};
 use crate::timing::serve::TURNS_PATIENCE;
-use crate::timing::write::{ANSWER_WITHIN, CLIENTS_PATIENCE, LATE_RECOUNT, RECOUNT_UNTIL_AGE};
+use crate::timing::write::{
+    ANSWER_WITHIN, CLIENTS_PATIENCE, LATE_RECOUNT, LATE_RECOUNT_UNTIL_AGE, RECOUNT_UNTIL_AGE,
+};
 use crate::{Map, Read, Reply, Saved, Ticket, Time, tally};
 
 /// The adds of one convoy.
@@ -47,7 +49,7 @@ pub(super) struct Recount {
 pub(super) fn deadline(since: Time, now: Time, owners_round_trip: Duration) -> Time {
     match now - since {
         age if age > CLIENTS_PATIENCE => now + LATE_RECOUNT + owners_round_trip,
-        age if age > ANSWER_WITHIN => now + LATE_RECOUNT,
+        age if age > ANSWER_WITHIN => (now + LATE_RECOUNT).min(since + LATE_RECOUNT_UNTIL_AGE),
         _ => since + RECOUNT_UNTIL_AGE,
     }
 }
@@ -170,6 +172,21 @@ impl Recounts {
             let at_its_turn = add.known.as_deref().unwrap_or(&unreported);
             let known = news.map(|news| Arc::new(at_its_turn.merge(news)));
             local.reply(ticket, Reply::Saved(Saved { known, ..add }));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::time::millis;
+
+    #[test]
+    fn an_add_that_is_saved_before_its_client_resends_is_answered_before_that_too() {
+        let since = Time::default();
+        for saved in (0..3000).map(|age| since + millis(age)) {
+            let answered = deadline(since, saved, millis(500)).max(saved) - since;
+            assert!(answered < CLIENTS_PATIENCE, "{answered:?}");
         }
     }
 }

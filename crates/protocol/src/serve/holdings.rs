@@ -12,9 +12,10 @@ use std::time::Duration;
 
 use cartwheel_channel::{Fate, HANDFUL, Position, SILENT};
 use cartwheel_ring::{NodeId, Partition, Ring};
+use smallvec::SmallVec;
 
 use super::scope::OwnScope;
-use super::{Audience, Holding, Standing, State, Turn, Version, Voter};
+use super::{Audience, Holding, Peers, Standing, State, Turn, Version, Voter};
 use crate::item::Item;
 use crate::message::Id;
 use crate::readiness::Ownership;
@@ -22,10 +23,13 @@ use crate::steps::Steps;
 use crate::store::Digest;
 
 use crate::time::millis;
+use crate::timing::serve::LONG_ROUND_TRIP;
 use crate::{Map, Time, pieces};
 
 /// Beyond this many they become one, with no backer.
 const MAX_EPISODES: usize = 64;
+/// So many versions may be on their way to one member. The next waits for an acknowledgement.
+const MAX_UNDER_WAY: usize = 8;
 /// In a large cluster, news that nothing waits for goes to one member in this time.
 const TRICKLE: Duration = millis(500);
 /// A new scope goes to so many at each beat, since all who lack it are followers.
@@ -102,8 +106,32 @@ impl Episode {
 
 struct Telling {
     acknowledged: Version,
-    /// There is one at a time, so a silent member costs no more for each change.
-    under_way: Option<(Position, Version)>,
+    /// Oldest first.
+    under_way: SmallVec<[(Position, Version); 1]>,
+}
+
+impl Telling {
+    /// Takes note of the steps that have been acknowledged, or are void. Says whether there were any.
+    fn follow(&mut self, peers: &Peers) -> bool {
+        let before = self.under_way.len();
+        self.under_way.retain(|(step, told)| {
+            let fate = peers.channel.fate(*step);
+            if fate == Fate::Acknowledged {
+                self.acknowledged = *told;
+            }
+            fate == Fate::Waiting
+        });
+        self.under_way.len() < before
+    }
+
+    /// Whether a version is to follow those that are under way, and so spare its writes a second round trip. A silent member is
+    /// to cost no more for each change. Nor are those of a large cluster, unless that round trip is long.
+    fn is_overdue(&self, peers: &Peers, node: NodeId, version: Version) -> bool {
+        (self.under_way.last()).is_some_and(|(_, told)| *told < version)
+            && self.under_way.len() < MAX_UNDER_WAY
+            && peers.link(node) != Standing::Silent
+            && (!peers.is_large() || peers.round_trip(node) > LONG_ROUND_TRIP)
+    }
 }
 
 impl Holdings {
@@ -345,7 +373,7 @@ impl Holdings {
         for &node in &due {
             self.untold.entry(node).or_insert(Telling {
                 acknowledged: self.announced,
-                under_way: None,
+                under_way: SmallVec::new(),
             });
         }
         self.tell(turn, due, true);
@@ -376,19 +404,20 @@ impl Holdings {
             let Some(telling) = self.untold.get_mut(&node) else {
                 continue;
             };
-            match telling
-                .under_way
-                .map(|(step, told)| (peers.channel.fate(step), told))
-            {
-                Some((Fate::Waiting, _)) => continue,
-                Some((Fate::Acknowledged, told)) => telling.acknowledged = told,
-                Some((Fate::Void, _)) | None => {}
-            }
-            has_changed = true;
-            if telling.acknowledged == version && telling.under_way.is_some() {
+            let has_news = telling.follow(peers);
+            has_changed |= has_news || telling.under_way.is_empty();
+            if telling.acknowledged == version && has_news {
                 self.untold.remove(&node);
-            } else {
-                telling.under_way = Some((peers.channel.step_in_bulk(node), version));
+            } else if telling.under_way.is_empty() || telling.is_overdue(peers, node, version) {
+                (telling.under_way).push((peers.channel.step_in_bulk(node), version));
+            }
+        }
+        // Some may have been silent when this version was published.
+        if is_reviewing && self.announced < version {
+            for (&node, telling) in &mut self.untold {
+                if telling.is_overdue(peers, node, version) {
+                    (telling.under_way).push((peers.channel.step_in_bulk(node), version));
+                }
             }
         }
         let has_list = turn.view.founded && self.published.1 == turn.view.digest();

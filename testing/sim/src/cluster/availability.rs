@@ -150,7 +150,7 @@ impl Cluster {
         let healthy = self.names(&healthy);
         let case = format!("write #{id}, w={w}, took {took:?} though {healthy:?} were healthy");
         match &mut self.late_writes {
-            Some(cases) => cases.push(case),
+            Some(cases) => cases.push((took, case)),
             None => panic!("{case}"),
         }
     }

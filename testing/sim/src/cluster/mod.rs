@@ -214,7 +214,7 @@ pub struct Cluster {
     lease_waits: lease_waits::LeaseWaits,
     known_issues: KnownIssues,
     /// If there is a list, a late write is put on it and the run goes on, so that all else is checked too.
-    pub(crate) late_writes: Option<Vec<String>>,
+    pub(crate) late_writes: Option<Vec<(Duration, String)>>,
     untimely_reverts: untimely_reverts::UntimelyReverts,
     have_datacenters_changed: bool,
     gossip_bytes: u64,

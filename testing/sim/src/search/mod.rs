@@ -61,7 +61,7 @@ pub struct Run {
     pub known_issues: KnownIssues,
     pub simulated: Duration,
     pub fingerprint: u64,
-    late_writes: Vec<String>,
+    late_writes: Vec<(Duration, String)>,
 }
 
 type Action = Box<dyn FnOnce(&mut World)>;

@@ -20,8 +20,8 @@ use crate::KnownIssue;
 pub struct Failure {
     pub seed: u64,
     pub why: String,
-    /// A write was late, and the run went on to its end and kept every other promise.
-    pub is_only_late: bool,
+    /// How long the latest of its late writes took, if the run went on to its end and kept every other promise.
+    pub only_late: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -60,7 +60,7 @@ pub fn search(seeds: Range<u64>, threads: usize, stop: impl Fn(&Report) -> bool 
                 Err(panic) => report.failures.push(Failure {
                     seed,
                     why: reason(&*panic).into(),
-                    is_only_late: false,
+                    only_late: None,
                 }),
             }
             if stop(report) {
@@ -92,10 +92,11 @@ impl Report {
 
     fn add(&mut self, seed: u64, run: Run) {
         if !run.late_writes.is_empty() {
+            let (times, cases): (Vec<_>, Vec<_>) = run.late_writes.into_iter().unzip();
             self.failures.push(Failure {
                 seed,
-                why: run.late_writes.join("; "),
-                is_only_late: true,
+                why: cases.join("; "),
+                only_late: times.into_iter().max(),
             });
         }
         for (issue, case) in run.known_issues {

@@ -53,6 +53,8 @@ pub(super) struct Target {
     word: Option<Acknowledgement>,
     /// It is on its disk, and whether that was heard within [`ACKNOWLEDGEMENT_LIFE`].
     stored: Option<bool>,
+    /// It has confirmed what it was last sent, and not only an earlier round.
+    is_up_to_date: bool,
     is_announced: bool,
     has_rejected: bool,
     /// It was out of reach at some time since the write became short.
@@ -75,6 +77,7 @@ impl Target {
             rests_until: None,
             word: None,
             stored: None,
+            is_up_to_date: false,
             is_announced: false,
             has_rejected: false,
             was_away: false,
@@ -144,6 +147,12 @@ impl Copies {
         }
     }
 
+    pub fn confirmed(&mut self, from: NodeId, round: u16) {
+        if let Some(target) = self.target_mut(from) {
+            target.is_up_to_date |= target.sent.is_some_and(|(_, sent)| sent == round);
+        }
+    }
+
     pub fn announced(&mut self, from: NodeId, round: u16) {
         if let Some(target) = self.target_mut(from) {
             target.is_announced |= target.sent.is_some_and(|(_, sent)| sent == round);
@@ -168,7 +177,7 @@ impl Copies {
 
     pub fn note_sent(&mut self, place: usize, keeping: Keeping, round: u16, now: Time) {
         let target = &mut self.targets[place];
-        target.sent_at = now;
+        (target.sent_at, target.is_up_to_date) = (now, false);
         (target.sent, target.is_announced) = (Some((keeping, round)), false);
     }
 
@@ -364,7 +373,7 @@ impl Copies {
                 Some(it) if it.is_announced => true,
                 Some(it) => {
                     it.standing(peers) == Standing::Prompt
-                        && (it.has_stored() || turn.now - it.sent_at < LONG_ROUND_TRIP)
+                        && (it.is_up_to_date || turn.now - it.sent_at < LONG_ROUND_TRIP)
                 }
                 None => peers.stores_promptly(node),
             };

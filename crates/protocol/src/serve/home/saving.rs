@@ -283,6 +283,7 @@ impl Write {
             not_dead,
         } = stored;
         self.copies.merged(turn, from, acknowledgement, true);
+        self.copies.confirmed(from, round);
         if is_announced {
             self.copies.announced(from, round);
         }

@@ -536,10 +536,10 @@ impl Peers {
         if to == self.me {
             return self.loopback.push_back(item);
         }
-        let is_answer = matches!(item, Item::Reply(_, Reply::Answer { .. }));
+        let is_reply = matches!(item, Item::Reply(..));
         let bytes = encode(item);
-        if is_answer && bytes.len() > SMALL_ITEM_BYTES && self.channel.has_quick_room(to) {
-            for item in pieces::split(bytes, pieces::MAX_ANSWER_BYTES) {
+        if is_reply && bytes.len() > SMALL_ITEM_BYTES && self.channel.has_quick_room(to) {
+            for item in pieces::split(bytes, pieces::MAX_REPLY_BYTES) {
                 self.channel.send(to, track_for(item.len()), &item);
             }
             return;

@@ -1,0 +1,37 @@
+# Writes waited for what they could do without
+
+*2027-01-09. Status: fixed in part.*
+
+## How it showed
+
+Random simulation found a write of over 2 s in 25 of some 4,000 runs, and of 10 to 32 s in five. A stock client resends after 3 s, and an add then counts twice.
+We traced 19 of the seeds, by printing where each old write was, which copies it had, and whom its holders awaited.
+
+## Causes, and their fixes
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 2000000000397, 3000000000087, 4500000000051, 816 | A holder had one announcement under way to each member. A write that needed the next paid two round trips, here of up to 8 s each | Up to eight are under way, unless the member is silent, or near in a large cluster |
+| 4000000000189, 4000000000162 | The write was saved, but the reply that said so was too large for a datagram, and waited on a stalled stream. Only a read's answer went in pieces | Every reply of up to 8 datagrams does |
+| 426, 874 | An owner had stored a value, and was sent it again as the write turned short. Its first confirmation kept it prompt, so nobody took its place while its stream stalled | Only a confirmation of the last round counts |
+| 3000000000228 | An add that was saved after 2.3 s waited 0.8 s more for its quantity, and so passed the client's 3 s | That wait ends at 2.9 s |
+
+The list of late seeds let each be late by any amount. Each now has its own time as a bound, and `scripts/late-seeds` lists none of over 35 s.
+
+## Tests
+
+- `a_short_write_does_not_wait_for_the_announcement_of_an_earlier_one`: 2.4 s without the fix
+- `a_reply_that_is_too_large_for_a_datagram_waits_for_no_stream`: 17.8 s
+- `a_short_write_does_not_wait_for_an_owner_that_has_confirmed_only_its_first_copy`: 13.7 s
+- `an_add_that_is_saved_before_its_client_resends_is_answered_before_that_too`
+
+## Cost
+
+A holder may send a member a few more copies of its state. An add that is saved between 2.1 and 3 s is likelier to be answered nil.
+
+## What is left
+
+- **A degraded write waits for every member in reach**, for a few of its round trips. On a link that is full, that can be many seconds (4000000000118).
+- **It waits again for a member that was silent and comes back**, so cuts that come and go add up (1440). We did not excuse such a member for good. It may only be slow, and its reads would then miss the write.
+- **A node of a large cluster probes nobody ahead while its link seems full.** The wait for silence then begins only as the write turns short, and ends at 2.8 s (400000000153, 400000000110).
+- **An add that is saved just after 2 s** still waits up to 0.8 s for its quantity (1037, 1089, 4000000000048, 4000000000064).
