@@ -23,9 +23,19 @@ pub fn ask(node: &Client, moment: Instant) -> Result<Outcomes<Settling>> {
     node.get(&format!("/v1/admin/settling?within_ms={within}"))
 }
 
+/// The writes that a wait is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Writes {
+    /// Reads find these wherever a move has left them, unless they are degraded and not on their owners.
+    Saved,
+    /// Those too that got no answer.
+    All,
+}
+
 /// `settle` is given the moment at which the wait began.
 pub fn wait_until_settled(
     overview: &Overview,
+    writes: Writes,
     settle: impl Fn(Instant) -> Result<Outcomes<Settling>>,
 ) -> Result<()> {
     if overview.nodes().all(|node| hides_nothing(node, overview)) {
@@ -33,10 +43,11 @@ pub fn wait_until_settled(
     }
     // Those that are away may come back at any time, and must not then make a read's quorum by themselves.
     let most_away = overview.shape.w.min(overview.shape.r) - 1;
-    let began = Instant::now();
+    let (began, newcomers) = (Instant::now(), needless_newcomers(overview, writes));
     let (mut work_left, mut last_progress, mut has_said) = (HashMap::new(), began, false);
     loop {
-        let members = settle(began)?;
+        let mut members = settle(began)?;
+        excuse(&mut members, &newcomers);
         let reasons = obstacles(&members, most_away);
         if reasons.is_empty() {
             return Ok(());
@@ -69,6 +80,32 @@ fn hides_nothing(node: &Node, overview: &Overview) -> bool {
         Some(vitals) if vitals.disk_works => vitals.backlog.hints + vitals.backlog.moving_out == 0,
         // An owner of everything is nobody's fallback, and strict reads allow for owners that are away.
         _ => node.partitions == overview.shape.partitions,
+    }
+}
+
+/// The members that are moving in, unless the wait must last until they have. It need not if each degraded write is on W owners,
+/// since a read hears one of those even if it counts caretakers.
+fn needless_newcomers(overview: &Overview, writes: Writes) -> Vec<&String> {
+    let holds_for_others = |node: &Node| node.vitals.as_ref()?.holds_for_others;
+    let are_needless = writes == Writes::Saved
+        && overview
+            .nodes()
+            .all(|it| holds_for_others(it) == Some(false));
+    let is_new = |node: &&Node| {
+        are_needless
+            && node
+                .vitals
+                .as_ref()
+                .is_some_and(|it| it.backlog.moving_in > 0)
+    };
+    overview.nodes().filter(is_new).map(|it| &it.name).collect()
+}
+
+fn excuse(members: &mut Outcomes<Settling>, excused: &[&String]) {
+    for Outcome { node, outcome } in &mut members.nodes {
+        if let Some(awaited) = &mut outcome.awaited {
+            awaited.retain(|peer, _| !excused.contains(&peer) && !excused.contains(&&*node));
+        }
     }
 }
 

@@ -85,6 +85,8 @@ pub struct Status {
     pub held_partitions: usize,
     /// Those in which it knows any member to.
     pub partitions_with_holders: usize,
+    /// It may hold such writes in a partition that it does not own.
+    pub holds_for_others: bool,
     /// How long the first expired cart has been waiting to be destroyed.
     pub erasure_wait: Duration,
 }
@@ -176,6 +178,8 @@ pub(crate) fn of(
         writes_being_saved: load.being_saved,
         held_partitions: load.held_partitions,
         partitions_with_holders: local.peers.holders.partitions(),
+        holds_for_others: (load.short_partitions.iter())
+            .any(|it| !local.partitions.of(*it).is_owner),
         erasure_wait: background.erasure_wait(local),
     };
     for partition in local.settings.layout.all_partitions() {

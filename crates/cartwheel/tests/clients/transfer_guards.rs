@@ -16,6 +16,31 @@ use crate::versus_redis::real_redis;
 use crate::{BINARY, NODE, assert_has, one_node, redis, three_nodes};
 
 #[test]
+fn an_export_does_not_wait_for_moves_in_two_data_centers() -> Result<()> {
+    const CARTS: usize = 2000;
+    let mut cluster = three_nodes()?;
+    let adds = (0..CARTS).map(|key| format!("HINCRBY {key} {key:0>250} 1"));
+    redis(&cluster)?.pipeline(&Vec::from_iter(adds))?;
+    cluster.settle()?;
+    let mut join = |dc| cluster.join_with(dc, &["CARTWHEEL_PACE_CEILING=1024"]);
+    let joiners = [join("central")?, join("west")?];
+    cluster.wait_for("one member list", |cluster| {
+        let overview = cluster.client(NODE).get("/v1/admin/overview")?.json()?;
+        ensure!(
+            overview["rings_agree"] == true
+                && joiners.iter().all(|it| overview.to_string().contains(it))
+        );
+        Ok(())
+    })?;
+    let exported = run(&cluster, &["export", "out"])?;
+    assert_eq!(exported, json!({"records": CARTS, "changed_since": 0}));
+    for joiner in joiners {
+        assert_eq!(cluster.client(&joiner).status()?["settled"], false);
+    }
+    Ok(())
+}
+
+#[test]
 fn an_import_passes_over_an_address_that_another_cluster_has_taken() -> Result<()> {
     let mut cluster = three_nodes()?;
     let (_server, mut real) = real_redis(&cluster)?;

@@ -134,11 +134,11 @@ impl ClusterOptions {
 
 impl Cluster {
     /// Returns once strict reads show every write that was saved before the call.
-    pub fn wait_until_settled(&self) -> Result<()> {
+    pub fn wait_until_settled(&self, writes: settling::Writes) -> Result<()> {
         if self.allows_unsettled {
             return Ok(());
         }
-        settling::wait_until_settled(&self.insist(fetch_overview)?, |began| {
+        settling::wait_until_settled(&self.insist(fetch_overview)?, writes, |began| {
             self.insist(|node| settling::ask(node, began))
         })
     }
@@ -147,7 +147,7 @@ impl Cluster {
     pub fn settle_doubtful_writes(&self) -> Result<HashSet<Name>> {
         let doubtful = std::mem::take(&mut *self.doubtful.lock().unwrap());
         if !doubtful.is_empty() {
-            self.wait_until_settled()?;
+            self.wait_until_settled(settling::Writes::All)?;
         }
         Ok(doubtful)
     }

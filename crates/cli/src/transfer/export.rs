@@ -15,6 +15,7 @@ use super::Gauge;
 use super::cluster::{Cluster, ClusterOptions, Space};
 use super::from_disks::FromDisks;
 use super::revision::{Revision, Taking, revise};
+use crate::settling::Writes;
 use crate::text::count;
 
 /// The arguments of `cartwheel export`.
@@ -155,7 +156,7 @@ fn copy(
 ) -> Result<(File, usize)> {
     let mut at = match fs::read(progress) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
-            cluster.wait_until_settled()?;
+            cluster.wait_until_settled(Writes::Saved)?;
             Checkpoint {
                 cluster: cluster.id.clone(),
                 space: Some(Space::Carts),

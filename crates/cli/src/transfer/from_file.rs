@@ -11,6 +11,7 @@ use super::cluster::Cluster;
 use super::import::{Examples, Pass, Report, copy_and_verify};
 use super::record::Name;
 use super::record_file::RecordFile;
+use crate::settling::Writes;
 use crate::text::{count, warn};
 
 /// The hashes of so many keys take under 4 GB.
@@ -28,7 +29,7 @@ pub fn import(cluster: &Cluster, path: &Path) -> Result<Report> {
     let deleted = check(path)?;
 
     // An earlier import may have left writes on fallbacks.
-    cluster.wait_until_settled()?;
+    cluster.wait_until_settled(Writes::All)?;
     let mut expired = 0;
     let report = copy_and_verify(|gauge: &mut Gauge| {
         cluster.settle_doubtful_writes()?;

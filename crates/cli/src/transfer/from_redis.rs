@@ -22,6 +22,7 @@ use super::cluster::{BATCH_KEYS, Cluster, Outcome, Space};
 use super::import::{Examples, Pass, Report, copy_and_verify};
 use super::record::{Blob, Name, Record};
 use super::redis_source::{Held, Redis};
+use crate::settling::Writes;
 use crate::text::{count, duration, warn};
 
 /// With more changed keys than this waiting, the import cannot keep up, and stops.
@@ -121,7 +122,7 @@ fn listen_for_switch() -> Result<Arc<AtomicBool>> {
 impl Mirror<'_> {
     fn run(&mut self) -> Result<Report> {
         // An earlier import may have left writes on fallbacks.
-        self.cluster.wait_until_settled()?;
+        self.cluster.wait_until_settled(Writes::All)?;
         let mut report = copy_and_verify(|gauge| self.make_pass(gauge))?;
         report.extra = self.find_extra_keys()?;
         if self.options.follow {

@@ -132,7 +132,10 @@ impl Listing {
         let held = response
             .held
             .filter(|held| held.rest.is_none_or(|rest| rest > group.request.from));
-        let readiness = group.poll.hear(from, round, held.as_ref().map(|_| &vote));
+        // An owner that is moving in lists nothing unless it is a holder, but its caretaker counts only with its word.
+        let has_answered =
+            held.is_some() || vote.readiness == Readiness::WriteOnly && !group.poll.is_holder(from);
+        let readiness = group.poll.hear(from, round, has_answered.then_some(&vote));
         // One that has lost its disk since it voted must not take back the keys that it voted with.
         if readiness == group.poll.readiness(from) {
             group.answers.extend(held.map(|held| (from, held)));
@@ -231,7 +234,9 @@ impl Group {
     ) -> Result<(), Refusal> {
         let poll = &mut self.poll;
         // Its votes may be those of the ousted, and the rest of the cluster would now back them.
-        if self.ousted != turn.view.ousted() && self.mark != turn.view.mark_of(&poll.owners) {
+        if self.ousted != turn.view.ousted()
+            && (self.mark != turn.view.mark_of(&poll.owners) || poll.has_heard_a_caretaker())
+        {
             return Err(Refusal::Unavailable);
         }
         poll.follow_holders(turn);
@@ -244,7 +249,7 @@ impl Group {
             owners: poll.owners.len(),
             is_strict,
             age: turn.now - began,
-            votes: poll.voters().count(),
+            votes: poll.votes(turn),
             is_covered: poll.is_covered(turn),
             has_tokens: true,
             ..Tally::default()
@@ -253,11 +258,17 @@ impl Group {
             .owners
             .iter()
             .filter(|it| poll.readiness(**it) > Readiness::WriteOnly);
-        tally.has_copy = copies.count() >= quorum::votes_needed(&tally).min(tally.owners).max(1);
+        // A caretaker and its successor have one seat.
+        tally.has_copy = copies.count().max(tally.votes)
+            >= quorum::votes_needed(&tally).min(tally.owners).max(1);
         if quorum::is_complete(&tally) {
+            let caretakers = Vec::from_iter(poll.caretakers(turn));
             // If there are holders, an owner that does not vote may have the only copy in reach.
-            (self.answers)
-                .retain(|node, _| poll.has_holders() || poll.readiness(*node) == Readiness::Quorum);
+            (self.answers).retain(|node, _| {
+                poll.has_holders()
+                    || poll.readiness(*node) == Readiness::Quorum
+                    || caretakers.contains(node)
+            });
             self.is_complete = true;
             return Ok(());
         }
@@ -276,6 +287,12 @@ impl Group {
             })
         };
         tally.outlook = poll.ask(turn, quorum::owners_wanted(&tally), question);
+        if !tally.outlook.expects_first_reply
+            && !quorum::has_votes(&tally)
+            && poll.add_caretakers(turn)
+        {
+            tally.outlook = poll.ask(turn, quorum::owners_wanted(&tally), question);
+        }
         tally.awaits_backing = quorum::awaits_backing(&tally, backing);
         match quorum::verdict(&tally) {
             Verdict::Wait => wake.by(turn.now + ASK_AGAIN_AFTER),

@@ -69,6 +69,8 @@ pub(crate) struct Load {
     pub awaiting_turn: usize,
     pub being_saved: usize,
     pub held_partitions: usize,
+    /// Those of them that may have short writes, and are not only held along with others.
+    pub short_partitions: Vec<cartwheel_ring::Partition>,
 }
 
 impl Serve {
@@ -267,6 +269,7 @@ impl Serve {
             open_offers: self.numbering.open_offers(),
             being_saved: self.saving.len(),
             held_partitions: self.holdings.partitions(),
+            short_partitions: self.holdings.short_writes().map(|it| it.0).collect(),
         }
     }
 

@@ -16,12 +16,15 @@ use super::peers::{Holder, Life};
 use super::route::{Few, Route};
 use super::{Duty, Peers, Request, Standing, Tag, ToReplica, Turn, Vote, Voter, Waiter};
 
+use crate::Level;
 use crate::message::Id;
 use crate::pairs::Covering;
 use crate::readiness::Readiness;
 
 /// In a large cluster, more than so many are asked only once an owner has voted or is silent. A founding leaves that many, and no voter.
 const MOST_HOLDERS_AT_ONCE: usize = 12;
+/// How far down each data center's preference list to look for a previous owner.
+const PREVIOUS_OWNERS_ASKED: usize = 4;
 
 #[derive(Clone)]
 pub(crate) struct Poll {
@@ -201,12 +204,16 @@ impl Poll {
         self.voices.iter().filter(counts).map(|it| it.node)
     }
 
+    pub fn votes(&self, turn: &Turn) -> usize {
+        self.voters().count() + self.caretakers(turn).count()
+    }
+
     pub fn has_heard_a_caretaker(&self) -> bool {
         (self.voices.iter()).any(|it| matches!(it.tenure, Some(Tenure::Caretaker(_))))
     }
 
     /// The owners that have said that they are still moving in.
-    pub fn newcomers(&self) -> impl Iterator<Item = NodeId> {
+    fn newcomers(&self) -> impl Iterator<Item = NodeId> {
         let is_new =
             |it: &&Voice| it.tenure == Some(Tenure::None) && self.owners.contains(&it.node);
         self.voices.iter().filter(is_new).map(|it| it.node)
@@ -268,6 +275,45 @@ impl Poll {
     /// Has a further node asked.
     pub fn add(&mut self, node: NodeId) {
         self.voice_mut(node).is_due = true;
+    }
+
+    /// When every owner of a partition is new at once, only those they took over from can answer.
+    pub fn add_previous_owners(&mut self, turn: &Turn) {
+        for dc in 0..turn.view.count_dcs() {
+            self.add_previous_owners_in(turn, dc, |_| true);
+        }
+    }
+
+    /// Asks those who may count in place of the owners that are still moving in. Says whether any had not been asked.
+    pub fn add_caretakers(&mut self, turn: &Turn) -> bool {
+        let newcomers = self
+            .newcomers()
+            .filter(|_| turn.settings.level >= Level::V12);
+        let is_in_reach = |node| turn.peers.standing(node, Duty::Reading) != Standing::Silent;
+        let mut added = 0;
+        for newcomer in SmallVec::<[_; 3]>::from_iter(newcomers) {
+            added += self.add_previous_owners_in(turn, turn.view.dc_of(newcomer), is_in_reach);
+        }
+        added > 0
+    }
+
+    /// Those of the first partition, since an answer says how far beyond that it holds. Returns how many.
+    fn add_previous_owners_in(
+        &mut self,
+        turn: &Turn,
+        dc: usize,
+        suits: impl Fn(NodeId) -> bool,
+    ) -> usize {
+        let (partition, ring) = (self.partitions[0], turn.view.ring());
+        let depth = turn.settings.layout.replicas_per_dc + PREVIOUS_OWNERS_ASKED;
+        let mut added = 0;
+        for node in ring.preference_list(dc, partition).take(depth) {
+            if !self.has_turned_to(node) && suits(node) {
+                self.add(node);
+                added += 1;
+            }
+        }
+        added
     }
 
     /// Whether it expected no reply when it last asked.

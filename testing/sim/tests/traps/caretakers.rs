@@ -1,8 +1,10 @@
 //! Reads go on while partitions move, in any number of data centers at once.
 
+use std::collections::BTreeMap;
+
 use cartwheel_checker::{Read, Request};
-use cartwheel_protocol::Kind;
-use cartwheel_ring::Key;
+use cartwheel_protocol::{Kind, List, Place};
+use cartwheel_ring::{Key, Partition, Space};
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, remove, seconds};
 
 use crate::expiry::mug_for;
@@ -232,24 +234,81 @@ fn a_read_asks_again_if_a_caretaker_may_have_been_replaced() {
     assert_ne!(cluster.says(read), "1 mug");
 }
 
-mod known_issues {
-    use cartwheel_protocol::{List, Place};
-    use cartwheel_ring::{Partition, Space};
-
-    use super::*;
-
-    #[test]
-    #[should_panic = "the listing is refused"]
-    fn joins_in_two_data_centers_stop_no_listing() {
-        let (mut cluster, _) = stocked(Shape::default());
-        join_slowly(&mut cluster, &[0, 1]);
+/// The keys that a strict scan names, each with whether it is sure to be live.
+fn scan(cluster: &mut Cluster) -> BTreeMap<Key, bool> {
+    let (mut found, mut from, until) = (BTreeMap::new(), Place::default(), Partition(64));
+    while from < Place::start_of(until) {
         let list = List {
             space: Space::Cart,
-            from: Place::start_of(Partition(0)),
-            until: Partition(64),
+            from,
+            until,
             limit: 100,
             strict: true,
         };
-        assert!(cluster.list(A, list).is_ok(), "the listing is refused");
+        let page = cluster.list(A, list).expect("the listing is refused");
+        found.extend((page.keys.into_iter()).map(|it| (it.key, it.key_type.is_some())));
+        from = page.next;
+    }
+    found
+}
+
+fn assert_scans_go_on(cluster: &mut Cluster, keys: &[Key]) {
+    let all = BTreeMap::from_iter(keys.iter().map(|it| (it.clone(), true)));
+    assert_eq!(scan(cluster), all);
+    let (emptied, kept) = keys.split_at(20);
+    let new = Vec::from_iter((0..20).map(|number| cart(&format!("new {number}"))));
+    for (old, new) in emptied.iter().zip(&new) {
+        let read = cluster.read(A, old);
+        cluster.save(A, old, remove(read, "mug"));
+        cluster.save(A, new, add("pen", 1));
+    }
+    let found = scan(cluster);
+    assert!(kept.iter().chain(&new).all(|it| found.contains_key(it)));
+    assert!(emptied.iter().all(|it| found.get(it) != Some(&true)));
+}
+
+#[test]
+fn joins_in_several_data_centers_stop_no_listing() {
+    for dcs in [&[0, 1][..], &[0, 1, 2], &[0, 0, 1, 1, 2]] {
+        for nodes_per_dc in [3, 9] {
+            let (mut cluster, keys) = stocked(Shape {
+                nodes_per_dc,
+                ..Shape::default()
+            });
+            join_slowly(&mut cluster, dcs);
+            assert_scans_go_on(&mut cluster, &keys);
+            cluster.release();
+            cluster.finish();
+        }
+    }
+}
+
+#[test]
+fn leaves_in_several_data_centers_stop_no_listing() {
+    let (mut cluster, keys) = stocked(Shape::default());
+    let owners = cluster.owners(&keys[0]);
+    cluster.hold(|it| it.is(Kind::Compare));
+    assert!(cluster.leave(owners[1], A) && cluster.leave(owners[2], A));
+    cluster.run_for(seconds(5));
+    assert_scans_go_on(&mut cluster, &keys);
+    cluster.release();
+    cluster.finish();
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "it waits for the move"]
+    fn a_round_of_settling_does_not_wait_for_a_move() {
+        let (mut cluster, _) = stocked(Shape::default());
+        let joiner = join_slowly(&mut cluster, &[1])[0];
+        cluster.peers_awaited(joiner, seconds(0));
+        cluster.run_for(seconds(20));
+        assert_eq!(
+            cluster.peers_awaited(joiner, seconds(21)),
+            0,
+            "it waits for the move"
+        );
     }
 }

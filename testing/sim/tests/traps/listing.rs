@@ -233,7 +233,7 @@ fn a_strict_listing_is_refused_while_a_keys_only_copies_are_on_owners_that_are_d
     cluster.finish();
 }
 
-/// A newcomer cannot vote until it has synced with every other owner, so there is no quorum until the dead one returns.
+/// A newcomer cannot vote until it has synced with every other owner, so without a caretaker there is no quorum until the dead one returns.
 #[test]
 fn a_listing_is_degraded_but_whole_while_one_owner_is_new_and_another_is_down() {
     let (mut cluster, [a, b, c]) = three();
@@ -245,6 +245,11 @@ fn a_listing_is_degraded_but_whole_while_one_owner_is_new_and_another_is_down() 
     cluster.run_for(seconds(20));
 
     let list = partition_of(&cluster, &key);
+    let page = cluster.list(c, list).unwrap();
+    assert!(!page.degraded && page.keys.iter().map(|listed| &listed.key).eq([&key]));
+    // That ends its time as a caretaker.
+    cluster.restart(a);
+    cluster.run_for(seconds(10));
     let page = cluster.list(c, list).unwrap();
     assert!(page.degraded && page.keys.iter().map(|listed| &listed.key).eq([&key]));
     assert_eq!(

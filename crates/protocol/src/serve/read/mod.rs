@@ -26,13 +26,11 @@ use crate::serve::{self, Ask, Duty, Peers, Poll, Standing, ToReplica, Turn, Vote
 use crate::store::{Digest, Page, PageStart, Parcel};
 use crate::timing::read::{DEGRADE_AFTER, RECHECK, RING_PATIENCE, TOKEN_PATIENCE};
 use crate::timing::serve::{ASK_AGAIN_AFTER, LATE_ANSWER};
-use crate::{Found, Level, Moment, Read, Reads, Refusal, Source, Time};
+use crate::{Found, Moment, Read, Reads, Refusal, Source, Time};
 
 pub(super) use self::page::answer;
 
-/// How far down each data center's preference list to look for a previous owner.
-const PREVIOUS_OWNERS_ASKED: usize = 4;
-/// And for a clock.
+/// How far down each data center's preference list to look for a clock.
 const CLOCKS_SOUGHT: usize = 16;
 
 /// A node that has answered.
@@ -335,7 +333,7 @@ impl Reading {
             is_degraded: found.degraded,
             misses_an_owner: found.moment.misses_an_owner,
             is_majority: is_covered
-                || self.votes(turn) > self.poll.owners.len().min(turn.view.replicas()) / 2,
+                || self.poll.votes(turn) > self.poll.owners.len().min(turn.view.replicas()) / 2,
             missed_a_holder: (is_covered || turn.settings.reads == Reads::Local)
                 && votes < self.poll.owners.len(),
             evidence: self.read.evidence,
@@ -386,12 +384,13 @@ impl Reading {
             !tally.outlook.expects_reply || (tally.has_copy && tally.age >= 2 * LATE_ANSWER);
         if !tally.has_copy && !tally.outlook.expects_first_reply && !self.has_sought_previous_owners
         {
-            self.add_previous_owners(turn);
+            self.has_sought_previous_owners = true;
+            self.poll.add_previous_owners(turn);
             self.ask(turn, &mut tally);
         } else if tally.has_copy
             && !tally.outlook.expects_first_reply
             && !quorum::has_votes(&tally)
-            && self.add_caretakers(turn)
+            && self.poll.add_caretakers(turn)
         {
             self.ask(turn, &mut tally);
         } else if is_waiting_long && self.wants_clock(turn) {
@@ -459,10 +458,6 @@ impl Reading {
         self.poll.has_heard_a_caretaker()
     }
 
-    fn votes(&self, turn: &Turn) -> usize {
-        self.poll.voters().count() + self.poll.caretakers(turn).count()
-    }
-
     fn has_tokens(&self) -> bool {
         let after = &self.read.after;
         after.is_empty() || self.merged.as_ref().is_some_and(|row| row.covers(after))
@@ -480,7 +475,7 @@ impl Reading {
             takes_any_copy: self.read.or_any_copy,
             is_hurried: self.read.is_hurried,
             age: turn.now - self.began,
-            votes: self.votes(turn),
+            votes: self.poll.votes(turn),
             has_vouched_vote: self.has_vouched_vote,
             leased_votes: self.leased_votes,
             is_covered: self.read.evidence != Evidence::Sweep && self.poll.is_covered(turn),
@@ -511,47 +506,6 @@ impl Reading {
             && quorum::may_use_leases(tally)
             && (self.poll.owners.iter()).all(|it| !self.poll.has_replied(*it))
             && self.poll.owners.iter().any(is_near)
-    }
-
-    /// When every owner of a partition is new at once, only those they took over from can answer.
-    fn add_previous_owners(&mut self, turn: &Turn) {
-        self.has_sought_previous_owners = true;
-        for dc in 0..turn.view.count_dcs() {
-            self.add_previous_owners_in(turn, dc, |_| true);
-        }
-    }
-
-    /// Asks those who may count in place of the owners that are still moving in. Says whether any had not been asked.
-    fn add_caretakers(&mut self, turn: &Turn) -> bool {
-        let newcomers = self
-            .poll
-            .newcomers()
-            .filter(|_| turn.settings.level >= Level::V12);
-        let is_in_reach = |node| turn.peers.standing(node, Duty::Reading) != Standing::Silent;
-        let mut added = 0;
-        for newcomer in SmallVec::<[_; 3]>::from_iter(newcomers) {
-            added += self.add_previous_owners_in(turn, turn.view.dc_of(newcomer), is_in_reach);
-        }
-        added > 0
-    }
-
-    /// Returns how many.
-    fn add_previous_owners_in(
-        &mut self,
-        turn: &Turn,
-        dc: usize,
-        suits: impl Fn(NodeId) -> bool,
-    ) -> usize {
-        let (partition, ring) = (turn.partition_of(&self.read.key), turn.view.ring());
-        let depth = turn.settings.layout.replicas_per_dc + PREVIOUS_OWNERS_ASKED;
-        let mut added = 0;
-        for node in ring.preference_list(dc, partition).take(depth) {
-            if !self.poll.has_turned_to(node) && suits(node) {
-                self.poll.add(node);
-                added += 1;
-            }
-        }
-        added
     }
 
     /// The owners have not settled the time, so the nearest member on another machine is asked.

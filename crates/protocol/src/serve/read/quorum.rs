@@ -106,7 +106,7 @@ pub(crate) fn counts_cover_twice(tally: &Tally) -> bool {
     tally.is_covered && tally.votes == 1 && tally.r == 2
 }
 
-pub(super) fn has_votes(tally: &Tally) -> bool {
+pub(crate) fn has_votes(tally: &Tally) -> bool {
     is_leased(tally) || counts_cover_twice(tally) || tally.votes >= votes_needed(tally)
 }
 

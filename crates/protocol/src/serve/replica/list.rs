@@ -6,8 +6,10 @@ use cartwheel_causal::{Row, Timestamp};
 use cartwheel_ring::{Partition, Space};
 
 use crate::message::{KeysHeld, ListRequest, ListResponse, LiveKey};
+use crate::pairs::Covering;
 use crate::readiness::Readiness;
 use crate::serve::holdings::Holdings;
+use crate::serve::items::Tenure;
 use crate::serve::{Reply, Turn, Vote};
 use crate::store::{Scanned, StoreUnavailable};
 use crate::{List, Place, may_have_expired};
@@ -29,27 +31,16 @@ pub(super) fn list(
     {
         return Ok(Reply::Unable);
     }
-    // A holder lists them all, so it is a voter only if it is one in all.
-    let judged = if request.is_to_holder {
-        partitions
-    } else {
-        &partitions[..1]
-    };
-    let readiness = judged
-        .iter()
-        .map(|it| readiness_in(turn, *it, request))
-        .min()
-        .unwrap_or_default();
-    let released_in = (judged.iter()).fold(0, |last, it| holdings.released_in(*it).max(last));
-    let is_wanted = readiness > Readiness::WriteOnly || request.is_to_holder;
-    let held = is_wanted
-        .then(|| collect_keys(turn, request, partitions, readiness))
-        .transpose()?;
+    // The vote is for the first partition, and the list ends where it no longer holds.
     let vote = Vote {
-        readiness,
-        released_in,
+        readiness: readiness_in(turn, partitions[0], request),
+        released_in: (partitions.iter()).fold(0, |last, it| holdings.released_in(*it).max(last)),
         ..turn.vote(partitions[0])
     };
+    let is_wanted = vote.readiness > Readiness::WriteOnly || request.is_to_holder;
+    let held = is_wanted
+        .then(|| collect_keys(turn, request, partitions, &vote))
+        .transpose()?;
     Ok(Reply::Listed(
         vote,
         ListResponse {
@@ -69,24 +60,32 @@ fn readiness_in(turn: &Turn, partition: Partition, request: &ListRequest) -> Rea
     }
 }
 
+fn holds_in(turn: &mut Turn, partition: Partition, request: &ListRequest, vote: &Vote) -> bool {
+    let is_of_caretaker = matches!(vote.tenure, Tenure::Caretaker(_));
+    readiness_in(turn, partition, request) >= vote.readiness
+        && (!is_of_caretaker || turn.vote(partition).tenure == vote.tenure)
+        && (vote.covering != Covering::Covers
+            || turn.partitions.pairs.covering(partition) == Covering::Covers)
+}
+
 fn collect_keys(
     turn: &mut Turn,
     request: &ListRequest,
     partitions: &[Partition],
-    readiness: Readiness,
+    vote: &Vote,
 ) -> Result<KeysHeld, StoreUnavailable> {
     let now = turn.own_clock().max(turn.agreement.time);
     let mut rows_left = usize::from(request.limit).clamp(1, List::MAX_LIMIT);
     let (mut held, mut all_scanned) = (
         KeysHeld {
-            readiness,
+            readiness: vote.readiness,
             ..KeysHeld::default()
         },
         Ok(()),
     );
     for &partition in partitions {
         let start = request.from.max(Place::start_of(partition));
-        if rows_left == 0 || readiness_in(turn, partition, request) < readiness {
+        if rows_left == 0 || !holds_in(turn, partition, request, vote) {
             held.rest = Some(start);
             break;
         }
