@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use cartwheel_runtime::{Handle, PauseEpoch};
+use cartwheel_protocol::Ports;
+use cartwheel_runtime::{Handle, PauseEpoch, Stopped};
 use futures_util::future::try_join_all;
 use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
@@ -30,6 +31,8 @@ use crate::{Feed, Options, http, redis};
 const MAX_BACKLOG: usize = 4096;
 /// Under a flood of connections, those that were accepted get their turns before so many more are.
 const ACCEPTS_IN_A_TURN: u64 = 64;
+/// A stopping node's Redis ports stay open for this long, for the clients that have just been given a slot map with it.
+const LAST_CALL: Duration = Duration::from_millis(300);
 /// How long requests under way get to finish when the node stops.
 const DRAIN: Duration = Duration::from_secs(5);
 /// How long a closing connection's input is thrown away. Closing a socket with unread input resets it,
@@ -200,6 +203,7 @@ impl Listeners {
             tokio::spawn(redis::keep_lookout(handle, news.clone()));
             start(listener, Service::Redis(Some(news)))
         });
+        tokio::spawn(tell_neighbours(shared.store.handle.clone()));
         let listeners = try_join_all(redis_cluster.into_iter().chain(redis).chain([http]));
         let outcome = tokio::select! {
             outcome = listeners => outcome.map(drop),
@@ -209,6 +213,14 @@ impl Listeners {
         shared.limits.close_all();
         outcome
     }
+}
+
+/// Has this node in the slot maps from now until it begins to stop.
+async fn tell_neighbours(handle: Handle) -> Result<(), Stopped> {
+    let tell = |ports| handle.with_node(move |node, now| node.set_ports(now, ports));
+    tell(Ports::Open).await?;
+    handle.stopping().await;
+    tell(Ports::Closing).await
 }
 
 /// Nobody has asked for it, and the node serves every client without it.
@@ -287,7 +299,12 @@ impl Listener {
             ),
         };
         let stop = watch::Sender::new(false);
-        let mut stopping = std::pin::pin!(shared.store.handle.stopping());
+        let mut stopping = std::pin::pin!(async {
+            shared.store.handle.stopping().await;
+            if matches!(protocol, Protocol::Redis) {
+                sleep(LAST_CALL).await;
+            }
+        });
         let mut backlog = redis::Backlog::new(&shared.store.handle, listener.as_fd(), MAX_BACKLOG);
         for attempt in 1u64.. {
             if attempt.is_multiple_of(ACCEPTS_IN_A_TURN) {

@@ -74,7 +74,7 @@ pub use expiry::{
     Clocks, DEADLINE, Deadline, Evidence, Moment, RENEWAL_GRACE, falls_due, is_expiry_field,
     may_have_expired, unexpired,
 };
-pub use gossip::RollCall;
+pub use gossip::{Ports, RollCall};
 pub use identity::{Departure, PauseDetector, PauseEpoch};
 pub use level::Level;
 pub use listing::{List, Listed, ListedKey, Place};

@@ -112,6 +112,7 @@ impl Kind {
             | Self::Question
             | Self::Testimony
             | Self::Ready
+            | Self::PortsClosed
             | Self::Check
             | Self::Checked
             | Self::Refused

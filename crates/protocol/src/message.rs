@@ -87,6 +87,7 @@ message_kinds! {
         Body::Gossip(GossipMessage::Question { .. }) => Question: "question",
         Body::Gossip(GossipMessage::Testimony(_)) => Testimony: "testimony",
         Body::Gossip(GossipMessage::Ready(_)) => Ready: "ready",
+        Body::Gossip(GossipMessage::PortsClosed) => PortsClosed: "ports closed",
         Body::Wake(WakeMessage::Check { .. }) => Check: "check",
         Body::Wake(WakeMessage::Checked { .. }) => Checked: "checked",
         Body::Wake(WakeMessage::Refused) => Refused: "refused",
@@ -203,6 +204,8 @@ pub(crate) enum GossipMessage {
     Testimony(Testimony),
     /// "Under this member list, I am ready for the next step of the change of data centers."
     Ready(Digest),
+    /// "Send no clients to me."
+    PortsClosed,
 }
 
 /// The answer to a [`GossipMessage::Question`].

@@ -111,10 +111,13 @@ impl SlotMap {
     }
 }
 
-fn deal_slots(node: &Node, live: Vec<NodeId>) -> Vec<Master> {
+fn deal_slots(node: &Node, mut live: Vec<NodeId>) -> Vec<Master> {
+    live.retain(|id| *id == node.id() || !node.has_closed_ports(*id));
     let master = |id| Some((id, Master::of(node.members().get(id)?)?));
     let (ids, mut masters): (Vec<_>, Vec<_>) = live.into_iter().filter_map(master).unzip();
-    let places: foldhash::HashMap<_, _> = ids.into_iter().zip(0..).collect();
+    // A node that is stopping keeps slots only if nobody else can have them.
+    let first = usize::from(ids.len() > 1 && node.has_closed_ports(ids[0]));
+    let places: foldhash::HashMap<_, _> = ids.into_iter().zip(0..).skip(first).collect();
 
     let dc = node
         .members()
@@ -129,7 +132,7 @@ fn deal_slots(node: &Node, live: Vec<NodeId>) -> Vec<Master> {
         let owner = node.ring().owners_in(dc, partition).find_map(place);
         let place = owner
             .or_else(|| node.ring().preference_list(dc, partition).find_map(place))
-            .unwrap_or(0);
+            .unwrap_or(first);
         let ranges = &mut masters[place].ranges;
         match ranges.last_mut() {
             Some((_, last)) if *last + 1 == slot => *last = slot,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cartwheel_protocol::Node;
-use cartwheel_ring::{Member, Phase};
+use cartwheel_ring::{Member, NodeId, Phase};
 use cartwheel_runtime::{Handle, Stopped};
 
 use super::RedisAddress;
@@ -33,21 +33,28 @@ struct Picture {
     watched: Vec<Arc<Member>>,
     /// The one before it is leaving, and so sends commands here.
     takes_refugees: bool,
+    /// Those of the watched that are stopping.
+    closed: Vec<NodeId>,
 }
 
 /// Runs until the node stops. It sends nothing unless a cluster client is connected.
 pub async fn keep_lookout(handle: Handle, news: Arc<News>) -> Result<(), Stopped> {
     let (mut last, mut reminder, mut quiet_until) = (None, None, Instant::now());
-    let mut was_leaving = false;
+    let (mut was_leaving, mut watched) = (false, Vec::new());
     for look in 0.. {
         let pings = news.has_audience() && look % LOOKS_PER_PING == 0;
+        let were_watched = watched.clone();
         let picture = handle.with_node(move |node, now| {
             let all = data_center(node);
             let mut answers = |member: &Arc<Member>| {
                 if pings && member.id() != node.id() {
                     node.hail(now, member.id());
                 }
-                node.silence_of(member.id()) < GONE_AFTER
+                // One that stops is announced only once it is gone, since a client may drop the connections that it is still answering.
+                let is_starting = node.has_closed_ports(member.id())
+                    && member.id() != node.id()
+                    && !were_watched.contains(&member.id());
+                node.silence_of(member.id()) < GONE_AFTER && !is_starting
             };
             let watched = Vec::from_iter(
                 all.iter()
@@ -58,12 +65,17 @@ pub async fn keep_lookout(handle: Handle, news: Arc<News>) -> Result<(), Stopped
             let mut before = all.iter().skip(1).rev().take(WATCHED);
             let takes_refugees = before.clone().any(is_leaving)
                 && before.find(|it| answers(it)).is_some_and(is_leaving);
+            let ids = watched.iter().map(|it| it.id());
             Picture {
+                closed: ids
+                    .filter(|it| *it != node.id() && node.has_closed_ports(*it))
+                    .collect(),
                 watched,
                 takes_refugees,
             }
         });
         let (picture, now) = (picture.await?, Instant::now());
+        watched = Vec::from_iter(picture.watched.iter().map(|it| it.id()));
         let leaves = picture.watched.first().is_some_and(is_leaving);
         if std::mem::replace(&mut was_leaving, leaves) != leaves {
             quiet_until = now + NOTICE;
@@ -71,13 +83,14 @@ pub async fn keep_lookout(handle: Handle, news: Arc<News>) -> Result<(), Stopped
             // Redisson takes a second `MOVED` to one address for a loop. The leaver tells the clients meanwhile.
             quiet_until = now + LAST_ARRIVAL;
         }
-        let refuges = Vec::from_iter(picture.refuges().filter(|_| now >= quiet_until));
-        let state = Some((picture.watched, refuges.clone()));
+        let is_quiet = now < quiet_until;
+        news.set_refuges(picture.refuges().filter(|_| !is_quiet).collect());
+        let state = Some((picture.watched, is_quiet));
         if last != state {
-            news.announce(refuges);
+            news.announce();
             reminder = news.has_audience().then_some(now + REMINDER);
         } else if reminder.take_if(|at| *at <= now).is_some() {
-            news.announce(refuges);
+            news.announce();
         }
         last = state;
         news.forget_old_detours(now);
@@ -107,7 +120,11 @@ fn data_center(node: &Node) -> Vec<Arc<Member>> {
 impl Picture {
     /// Where a redirected command may go. Back here is best, since the client surely knows this node, unless it is leaving.
     fn refuges(&self) -> impl Iterator<Item = Refuge> {
-        let staying = self.watched.iter().zip(0..).filter(|it| !is_leaving(it.0));
+        let staying = self
+            .watched
+            .iter()
+            .zip(0..)
+            .filter(|it| !is_leaving(it.0) && !self.closed.contains(&it.0.id()));
         staying.filter_map(|(member, place)| {
             let address = RedisAddress::of(member)?.cluster;
             split(&address).map(|(host, port)| Refuge {

@@ -40,15 +40,17 @@ struct Board {
     detours: HashMap<u16, (Instant, Weak<Mutex<Awaited>>)>,
 }
 
-#[derive(Clone, PartialEq)]
 pub(super) struct Refuge {
     pub address: Arc<str>,
     pub is_here: bool,
 }
 
 impl News {
-    pub(super) fn announce(&self, refuges: Vec<Refuge>) {
+    pub(super) fn set_refuges(&self, refuges: Vec<Refuge>) {
         self.board.lock().unwrap().refuges = refuges;
+    }
+
+    pub(super) fn announce(&self) {
         self.edition.fetch_add(1, Relaxed);
     }
 
@@ -230,7 +232,8 @@ mod tests {
     fn after_a_change<const N: usize>(news: &News) -> [Redirects<'_>; N] {
         let connections = [(); N].map(|()| Redirects::new(news));
         let refuges = [("east-1:16379", true), ("east-2:16379", false)];
-        news.announce(Vec::from(refuges.map(|(address, is_here)| Refuge {
+        news.announce();
+        news.set_refuges(Vec::from(refuges.map(|(address, is_here)| Refuge {
             address: address.into(),
             is_here,
         })));

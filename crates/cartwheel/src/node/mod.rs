@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use cartwheel_admin::BACKUP_ID_FILE;
 use cartwheel_api::Listeners;
-use cartwheel_protocol::Settings;
+use cartwheel_protocol::{Ports, Settings};
 use cartwheel_ring::Member;
 use cartwheel_runtime::{
     Departure, Driver, FoundingNote, Handle, Parts, QuorumNote, Rhythm, Sockets,
@@ -262,6 +262,7 @@ async fn serve(
     let feed = cartwheel_api::Feed::start(handle.clone());
     let dc = args.dc.clone();
     let serving = async move {
+        (handle.with_node(|node, now| node.set_ports(now, Ports::NotYetOpen))).await?;
         tokio::select! {
             () = handle.stopping() => return anyhow::Ok(()),
             known = datacenter::wait_until_known(&handle, &dc) => known?,

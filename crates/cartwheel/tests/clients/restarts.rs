@@ -10,6 +10,9 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::json;
 
+use crate::redirects::cluster_port;
+use crate::redis::slots;
+use crate::resp::Redis;
 use crate::{BINARY, NODE, assert_has, connect, redis, three_nodes};
 
 /// Returns once the node has taken notice.
@@ -17,6 +20,20 @@ fn tell_to_stop(cluster: &Cluster) -> Result<()> {
     let node = cluster.node(NODE);
     kill(Pid::from_raw(node.process()?.id() as i32), Signal::SIGTERM)?;
     while connect(node.redis_addr).is_ok() {}
+    Ok(())
+}
+
+#[test]
+fn a_stopping_node_is_in_no_slot_map_once_its_port_has_closed() -> Result<()> {
+    let cluster = Cluster::start(Spec::new(BINARY))?;
+    let mut neighbour = Redis::connect(cluster.node("east-2").redis_addr)?;
+    let address = cluster_port(&cluster, NODE).to_string();
+    assert!(slots(&mut neighbour)?.contains(&address));
+    // A request that never ends keeps the node running, and answering its peers.
+    let mut request = connect(cluster.node(NODE).http_addr)?;
+    request.write_all(b"POST /v1/carts/k HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\nContent-Length: 9\r\n\r\n")?;
+    tell_to_stop(&cluster)?;
+    assert!(!slots(&mut neighbour)?.contains(&address));
     Ok(())
 }
 
@@ -133,6 +150,27 @@ mod known_issues {
 
     use super::*;
     use crate::known_issues::run;
+
+    /// Each waits a round trip for the one before.
+    #[test]
+    #[should_panic = "the stopping node refused a command"]
+    fn a_node_that_stops_runs_a_pipeline_of_any_length() {
+        run(|| {
+            let mut cluster = three_nodes()?;
+            cluster.slow_down(&[NODE], Duration::from_millis(50))?;
+            let mut redis = redis(&cluster)?;
+            redis.send("HINCRBY cart mug 1\r\nMGET cart\r\n".repeat(200).as_bytes())?;
+            redis.receive()?;
+            tell_to_stop(&cluster)?;
+            while let Ok(reply) = redis.receive() {
+                assert!(
+                    !reply.to_string().contains("is stopping"),
+                    "the stopping node refused a command"
+                );
+            }
+            Ok(())
+        });
+    }
 
     /// The node has opened its ports by the time that it learns of its old address.
     #[test]

@@ -17,6 +17,7 @@ mod known_issues;
 mod late_orders;
 mod orders;
 mod outvoted;
+mod ports;
 mod roll;
 mod seeds;
 #[cfg(test)]
@@ -36,6 +37,8 @@ use self::inquest::{Finding, Inquest, is_made_up, is_revocation_news};
 use self::late_orders::UncheckedOrders;
 pub(crate) use self::orders::draft_order;
 use self::outvoted::Votes;
+use self::ports::ClosedPorts;
+pub use self::ports::Ports;
 pub use self::roll::RollCall;
 use self::seeds::Rota;
 use self::vetting::{Vetted, Vetting};
@@ -80,6 +83,7 @@ pub(crate) struct Gossip {
     /// Those that are not silent.
     seeds: BTreeMap<usize, Seed>,
     rota: Rota,
+    pub closed_ports: ClosedPorts,
     /// Absent once the node is informed.
     inquest: Option<Inquest>,
     /// Present while records are held.
@@ -112,6 +116,7 @@ impl Gossip {
         Self {
             seeds: BTreeMap::new(),
             rota: Rota::default(),
+            closed_ports: ClosedPorts::default(),
             inquest: Some(Inquest::new(local)),
             hearing: None,
             vetting: Vetting::default(),
@@ -337,6 +342,7 @@ impl Gossip {
                 self.greeted(local, from, &theirs);
                 // Ahead of the pong, which then finds that the two lists agree.
                 reconciliation::send_missed_changes(local, from, theirs.members);
+                self.closed_ports.tell(local, from);
                 let mine = Greeting {
                     agreed: theirs.agreed,
                     ..greeting(local, theirs.sent, theirs.seed)
@@ -365,6 +371,7 @@ impl Gossip {
                     .ping_answered(from, local.now - theirs.sent, local.now);
                 let agrees = self.greeted(local, from, &theirs);
                 local.note_pong(from, &theirs);
+                self.closed_ports.note_pong(from, theirs.sent);
                 local.peers.note_round_trip(from, local.now - theirs.sent);
                 let (sent, agreed) = (theirs.sent, theirs.agreed);
                 let asked = Some(Asked { sent, agreed }).filter(|_| agrees && sent <= local.now);
@@ -407,6 +414,7 @@ impl Gossip {
                 }
                 reconciliation::answer_records(local, reply_to, records, wanted);
             }
+            GossipMessage::PortsClosed => self.closed_ports.hear(local, from),
             GossipMessage::Ready(list) => {
                 if let Some(record) = self.steps.hear(&local.view, from, list, local.now) {
                     self.announce_to_all(local, record);

@@ -7,7 +7,7 @@ use cartwheel_ring::{Key, NodeId, Phase};
 
 use super::Node;
 use crate::membership::ping;
-use crate::{Fate, FeedLog, Level, Time};
+use crate::{Fate, FeedLog, Level, Ports, Time};
 
 impl Node {
     /// Pings a member, unless it owes an answer already.
@@ -22,6 +22,18 @@ impl Node {
     /// For how long a member has owed one.
     pub fn silence_of(&self, member: NodeId) -> Duration {
         self.local.detector.silence(member, self.local.now)
+    }
+
+    /// Has this node's neighbours told whether it lets clients in.
+    pub fn set_ports(&mut self, now: Time, ports: Ports) {
+        self.begin(now);
+        self.gossip.closed_ports.set_own(&mut self.local, ports);
+        self.finish();
+    }
+
+    /// Whether a member of this data center has said that it is starting or stopping.
+    pub fn has_closed_ports(&self, member: NodeId) -> bool {
+        self.gossip.closed_ports.includes(&self.local, member)
     }
 
     pub fn feed(&self) -> &FeedLog {
