@@ -5,7 +5,7 @@
 //! founded or an operator finishes an upgrade, or when a message of a later level shows that either has happened.
 //!
 //! The directory is relabelled before anything of the later level is sent or taken. So a build that can open a directory can
-//! read all that is in it.
+//! read all that is in it. If it cannot be relabelled, the node goes on without it until it can, as for any disk that has failed.
 
 use std::io;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
@@ -68,6 +68,16 @@ impl Level {
             }
         }
         Ok(())
+    }
+
+    /// For a node that has let go of its disk. It must not take that back before [`Self::label_disk`] has succeeded.
+    pub(crate) fn raise_without_disk(&self, level: u8) {
+        self.in_force.fetch_max(level, SeqCst);
+    }
+
+    pub(crate) fn label_disk(&self) -> io::Result<()> {
+        self.storage
+            .raise_format(self.in_force() - LEVEL_OF_FORMAT_0)
     }
 
     /// A new cluster has the newest level, unless that would shut out one of its founders.

@@ -172,6 +172,31 @@ fn a_cluster_under_load_rolls_forward_and_back_and_forward_for_good() -> Result<
 }
 
 #[test]
+fn a_node_that_cannot_relabel_its_disk_saves_writes_on_others_until_it_can() -> Result<()> {
+    let mut fleet = Fleet::on_the_old_build()?;
+    let new_level = level(&fleet.cluster, "east-1")? + 1.0;
+    for name in fleet.cluster.names() {
+        fleet.cluster.stop(&name)?;
+        fleet.start(&name, Build::New)?;
+    }
+    let label = fleet.cluster.node("west-1").data_dir.join("identity");
+    let (old_label, obstacle) = (fs::read(&label)?, label.with_extension("partial"));
+    fs::create_dir(&obstacle)?;
+    fleet.cluster.cut_off(&["west-1"])?;
+    fleet.upgrade("finish --without west-1", Run::text)?;
+    fleet.cluster.heal()?;
+    fleet.wait_for_level("west-1", new_level)?;
+
+    let mut west = fleet.cluster.client("west-1");
+    (fleet.cluster).wait_for("an add", |_| west.add("ada", "mug", 1)?.json())?;
+    assert_eq!(west.status()?["disk_works"], false);
+    fs::remove_dir(obstacle)?;
+    fleet.cluster.settle()?;
+    assert_ne!(fs::read(label)?, old_label);
+    Ok(())
+}
+
+#[test]
 fn after_the_finish_the_old_build_refuses_the_disk_and_gets_no_link_on_an_empty_one() -> Result<()>
 {
     let mut fleet = Fleet::on_the_old_build()?;
