@@ -203,10 +203,19 @@ impl Local {
         // An ownership holds only under the ring that it was stored with; any ring since may have ended it.
         let is_same_ring = stored.members_digest == self.view.members().digest();
 
+        let (stored_list, listed) = (
+            self.view.digest(),
+            self.view.members().get(self.me).cloned(),
+        );
+
         if self.name.is_unread() && self.store.is_open() {
             self.read_name(stored.name.as_deref());
         }
         let me = self.reconcile_name();
+        let may_move =
+            |(listed, me): (_, &Arc<Member>)| self.settings.layout.may_move_partitions(listed, me);
+        let stored_list =
+            Some(stored_list).filter(|_| !listed.as_deref().zip(me.as_ref()).is_some_and(may_move));
         self.view.merge(&self.settings.layout, me);
         for (_, record) in self.view.members().all() {
             self.store.put_member(record);
@@ -232,6 +241,7 @@ impl Local {
         self.partitions.pairs = Pairs::restored(note, voucher, self.view.ring(), self.me);
         self.partitions
             .follow(&self.view, self.dc, self.me, &mut self.store);
+        (self.partitions).restore_heritage(stored.heritage, stored_list, &self.view);
     }
 
     fn read_name(&mut self, stored: Option<&StoredName>) {
@@ -333,6 +343,7 @@ impl Local {
     /// Takes in member records, moves to the ring they imply, and returns those that were news.
     pub fn accept(&mut self, records: impl IntoIterator<Item = Arc<Member>>) -> Vec<Arc<Member>> {
         let (mut has_dc_changed, records) = (false, Vec::from_iter(records));
+        let mut may_have_moved = false;
         for record in &records {
             let listed = self.view.members().get(record.id());
             let may_move =
@@ -347,11 +358,15 @@ impl Local {
                     .is_some();
                 has_dc_changed |= record.dc == self.settings.me.dc;
                 self.ring_changed_at = self.now;
+                may_have_moved = true;
             }
             if listed.is_some_and(|listed| fences(record, listed)) {
                 self.fenced_at = self.now;
                 self.horizon.doubt(self.now);
             }
+        }
+        if may_have_moved {
+            self.partitions.drop_unconfirmed_inheritances();
         }
         let is_new_here = !self.view.founded || self.now - self.run_began < ACKNOWLEDGEMENT_LIFE;
         let ring_before = self.view.ring().clone();

@@ -2,7 +2,8 @@
 //!
 //! That is so if some holder is neither among them nor backed by one. It is also so if an owner that is only slow
 //! has yet to confirm, and the add is degraded or none of the others was fit to report. And it is so if the add is degraded,
-//! and an owner that is catching up has more of the line than was reported. The add is saved, and its answer waits
+//! and an owner that is catching up has more of the line than was reported, or if R owners are in reach and none has reported.
+//! The add is saved, and its answer waits
 //! for a read. If that would make it late the quantity is left unknown, because a client that times out sends the add again.
 //!
 //! The read also finds the writes that have had their turns since. If it finds any news, the add's home sifts those out.

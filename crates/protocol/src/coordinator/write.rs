@@ -404,8 +404,18 @@ impl Writing {
         let is_disputed = known
             .as_ref()
             .is_some_and(|it| !it.covers(&findings.objections));
-        let is_in_doubt =
-            may_miss_a_holder || (may_lack_units && (is_disputed || has_passed_an_owner));
+        // Owners that are moving in report nothing, but make a read's quorum together with their caretakers.
+        let may_have_caretakers = known.is_none()
+            && local.settings.level >= crate::Level::V12
+            && local.peers.has_met_a_voter()
+            && owners
+                .iter()
+                .filter(|it| !local.peers.is_absent(**it))
+                .count()
+                >= local.settings.r;
+        let is_in_doubt = may_miss_a_holder
+            || may_have_caretakers
+            || (may_lack_units && (is_disputed || has_passed_an_owner));
         let laggards = Laggards::new(owners.iter().copied().filter(|it| !has_reported(*it)));
 
         let has_had_turn = self.errand.takes_turn

@@ -286,7 +286,7 @@ impl Contacts {
         let Some(contact) = self.contact(from) else {
             return Judgement::New;
         };
-        let heard = contact.heard_from(envelope.life);
+        let heard = contact.heard_from(envelope.life, life);
         let had_heard = heard.highest;
         let had_echoed = heard.has_echoed(life);
         let is_new = heard.take(envelope, now);
@@ -381,13 +381,18 @@ impl Contact {
         })
     }
 
-    fn heard_from(&mut self, life: Life) -> &mut Heard {
+    fn heard_from(&mut self, life: Life, own: Life) -> &mut Heard {
         match self.heard.iter().position(|heard| heard.life == life) {
             Some(0) => {}
             Some(index) => self.heard[..=index].rotate_right(1),
             None => {
                 if self.heard.len() == LIVES_REMEMBERED {
-                    self.heard.pop();
+                    // The one that has echoed most is running. It would take the forgetting of its numbers for a revert.
+                    let echoed =
+                        |it: &Heard| it.last_echo.filter(|it| it.life == own).map(|it| it.number);
+                    let (last, others) = self.heard.split_last().expect("there are several");
+                    let is_running = others.iter().all(|it| echoed(it) < echoed(last));
+                    self.heard.remove(others.len() - usize::from(is_running));
                     self.sent.before_forgetting = self.sent.highest;
                 }
                 self.heard.insert(0, Heard::new(life, self.sent.highest));

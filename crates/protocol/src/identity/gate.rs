@@ -93,6 +93,9 @@ pub(crate) struct WakeCheck {
     /// The check was begun again, because the process was paused in the middle of it.
     is_second: bool,
     awaited: Vec<NodeId>,
+    /// Those that had already let an earlier check run out, sorted. The gate gives them one round trip, until `soonest`.
+    overdue: Vec<NodeId>,
+    soonest: Time,
     /// Those that were unreachable before a long pause, and have not answered.
     unreachable: Vec<NodeId>,
     /// One of those has been heard during the pause.
@@ -131,6 +134,8 @@ impl WakeCheck {
             is_second: false,
             spared: peers.len() / 2,
             awaited: peers,
+            overdue: Vec::new(),
+            soonest: woke,
             unreachable: Vec::new(),
             absentee_was_back: false,
             fellows_heard: BTreeMap::new(),
@@ -167,6 +172,10 @@ impl WakeCheck {
             last_ran: Time::default(),
             has_unnamed_absentees: unreachable.len() > MAX_ABSENTEES_NAMED,
             awaited,
+            overdue: (local.late_check.as_ref())
+                .filter(|it| it.is_long)
+                .map_or_else(Vec::new, |it| it.awaited.clone()),
+            soonest: woke + round_trip,
             unreachable,
             fellows,
             next_ask: woke,
@@ -209,7 +218,13 @@ impl WakeCheck {
     /// Asks whoever is due, and returns the finding once there is one.
     pub fn advance(&mut self, local: &mut Local) -> Option<Finding> {
         let is_answered = self.awaited.len() <= self.spared && local.real_now >= self.earliest_end;
-        if is_answered || local.real_now - self.woke >= CHECK_PATIENCE {
+        let are_all_overdue = self.is_long
+            && local.real_now >= self.soonest
+            && self
+                .awaited
+                .iter()
+                .all(|it| self.overdue.binary_search(it).is_ok());
+        if is_answered || are_all_overdue || local.real_now - self.woke >= CHECK_PATIENCE {
             return Some(if self.must_catch_up(local.real_now) {
                 Finding::MayBeBehind
             } else if self.is_long {
@@ -268,6 +283,8 @@ impl WakeCheck {
     pub fn next_tick(&self, now: Time) -> Time {
         if now < self.earliest_end {
             self.next_ask.min(self.earliest_end)
+        } else if now < self.soonest && !self.overdue.is_empty() {
+            self.next_ask.min(self.soonest)
         } else {
             self.next_ask
         }

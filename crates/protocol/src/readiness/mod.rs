@@ -15,6 +15,7 @@
 
 mod caretakers;
 mod everywhere;
+mod heritage;
 mod holes;
 #[cfg(test)]
 mod model;
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::caretakers::{Caretaking, Fellows};
 pub(crate) use self::everywhere::Reach;
+pub(crate) use self::heritage::Heritage;
 pub(crate) use self::holes::{CopyNote, Wholeness};
 pub(crate) use self::partitions::PartitionStates;
 pub(crate) use self::previous_owners::{GuideRun, PreviousOwners, Seats};

@@ -128,6 +128,7 @@ struct Node {
     is_running: bool,
     disk: Disk,
     backup: Disk,
+    lists_in_backup: PreviousOwnerLists,
     readiness: Readiness,
     has_synced: bool,
     previous_owners: PreviousOwnerLists,
@@ -281,6 +282,7 @@ impl World {
         let node = &mut self.nodes[me];
         node.disk.list = list;
         (node.heard, node.synced) = Default::default();
+        node.previous_owners.drop_unconfirmed();
         node.previous_owners
             .follow_member_list(|id| is_present(&list, id.0 as usize));
         if after.contains(&me) != node.disk.is_owner {
@@ -332,6 +334,15 @@ impl World {
             .filter_map(|(id, it)| Some((NodeId(id), it.as_ref()?)));
         let mut guides = Vec::from_iter(heard.filter(|(_, it)| it.is_of_guide()));
         let inherited = node.previous_owners.guide(PARTITION);
+        let kept = node.previous_owners.of(PARTITION);
+        let mut concerned = kept
+            .names()
+            .iter()
+            .map(|id| id.0 as usize)
+            .chain(owners.clone());
+        if concerned.all(|other| other == me || node.heard[other].is_some()) {
+            node.previous_owners.confirm_inheritance(PARTITION);
+        }
         let Some(&(id, guide)) = guides
             .first()
             .filter(|_| inherited.is_none_or(|it| it.run.is_some()))
@@ -527,9 +538,16 @@ impl World {
             is_running: true,
             disk,
             backup: self.nodes[me].backup,
+            lists_in_backup: self.nodes[me].lists_in_backup.clone(),
             run: self.nodes[me].run + 1,
             ..Node::default()
         };
+    }
+
+    fn restart_with_lists(&mut self, me: usize, mut lists: PreviousOwnerLists, disk: Disk) {
+        self.restart(me, disk);
+        lists.restart();
+        self.nodes[me].previous_owners = lists;
     }
 
     /// A node with an empty disk takes its list from a member.
@@ -618,16 +636,22 @@ impl World {
                 self.nodes[peer] = Node::default();
                 self.order(me, peer, Stage::Gone);
             }
-            Step::Restart => self.restart(me, disk),
-            Step::BackUp => self.nodes[me].backup = disk,
+            Step::Restart => {
+                self.restart_with_lists(me, self.nodes[me].previous_owners.clone(), disk)
+            }
+            Step::BackUp => {
+                let node = &mut self.nodes[me];
+                (node.backup, node.lists_in_backup) = (disk, node.previous_owners.clone());
+            }
             Step::RollBack
                 if may_lose_disk && self.nodes[me].backup.list[me] != Stage::Unlisted =>
             {
                 self.lost_disks += 1;
                 let list = self.nodes[me].backup.list;
                 self.has_lone_disk |= (0..NODES).all(|node| node == me || !is_present(&list, node));
-                self.restart(
+                self.restart_with_lists(
                     me,
+                    self.nodes[me].lists_in_backup.clone(),
                     Disk {
                         entrusted: 0,
                         ..self.nodes[me].backup

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use cartwheel_ring::{Layout, NodeId, Partition, Ring};
 
 use super::everywhere::Everywhere;
+use super::heritage::{Heritage, InheritedList};
 use super::holes::Holes;
 use super::previous_owners::PreviousOwnerLists;
 use super::{
@@ -13,7 +14,7 @@ use super::{
 };
 use crate::membership::View;
 use crate::pairs::{self, Pairs};
-use crate::store::Store;
+use crate::store::{Digest, Store};
 
 /// One [`PartitionState`] for each partition of the ring, owned or not.
 pub(crate) struct PartitionStates {
@@ -21,6 +22,8 @@ pub(crate) struct PartitionStates {
     catching_up: BTreeSet<Partition>,
     strays: BTreeSet<Partition>,
     previous_owners: PreviousOwnerLists,
+    /// As the disk has it.
+    heritage: Heritage,
     holes: Holes,
     /// The partitions in which only holes have kept this node from voting.
     held_up: BTreeSet<Partition>,
@@ -37,6 +40,7 @@ impl PartitionStates {
             catching_up: BTreeSet::new(),
             strays: BTreeSet::new(),
             previous_owners: PreviousOwnerLists::default(),
+            heritage: Heritage::default(),
             holes: Holes::default(),
             held_up: BTreeSet::new(),
             everywhere: Everywhere::default(),
@@ -207,6 +211,54 @@ impl PartitionStates {
         self.previous_owners.inherit(partition, guide, names);
     }
 
+    pub fn confirm_inheritance(&mut self, partition: Partition) {
+        self.previous_owners.confirm_inheritance(partition);
+    }
+
+    pub fn drop_unconfirmed_inheritances(&mut self) {
+        self.previous_owners.drop_unconfirmed();
+    }
+
+    /// Call after [`Self::follow`]. `members` is the disk's own list.
+    pub fn restore_heritage(&mut self, heritage: Heritage, members: Option<Digest>, view: &View) {
+        for list in heritage
+            .lists
+            .iter()
+            .filter(|_| members == Some(heritage.members))
+        {
+            let (partition, node) = (list.partition, list.guide);
+            if self.catching_up.contains(&partition) && !self.of(partition).has_moved_in() {
+                self.inherit(
+                    partition,
+                    GuideRun { node, run: None },
+                    &list.previous_owners,
+                    view,
+                );
+            }
+        }
+        self.previous_owners.restart();
+        self.heritage = heritage;
+    }
+
+    pub fn store_heritage(&mut self, view: &View, store: &mut Store) {
+        let lists = self
+            .previous_owners
+            .lasting_inheritances()
+            .map(|(partition, guide)| InheritedList {
+                partition,
+                guide,
+                previous_owners: self.previous_owners.of(partition).names().to_vec(),
+            });
+        let heritage = Heritage {
+            members: view.digest(),
+            lists: lists.collect(),
+        };
+        if !self.heritage.will_do_for(&heritage) {
+            store.put_heritage(&heritage);
+            self.heritage = heritage;
+        }
+    }
+
     pub fn renounce_inheritance(&mut self, partition: Partition) {
         self.previous_owners.forget_partition(partition);
     }
@@ -245,7 +297,7 @@ impl PartitionStates {
         self.pairs.distrust();
         self.caretaking = Caretaking::default();
         self.everywhere = Everywhere::default();
-        self.previous_owners = PreviousOwnerLists::default();
+        self.previous_owners.restart();
         for (partition, state) in (0..).map(Partition).zip(&mut self.all) {
             (state.readiness, state.has_synced) = (Readiness::WriteOnly, false);
             if state.is_owner {

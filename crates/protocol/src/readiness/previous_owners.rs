@@ -17,6 +17,8 @@
 //!   not have the guide's rows, so it guides nobody else, and must still sync with that guide.
 //! - A guide that has restarted may be on an older disk, and is of no more use. But an heir that has heard N guides keeps all their
 //!   lists, and syncs with them all. One of them still has its rows, unless N disks have been lost.
+//! - Such an heir [stores](super::heritage) its list. After a restart its disk may be old, and others may have voted on syncs that
+//!   it has forgotten. So the list then holds only until partitions move, unless the heir has first heard everyone again.
 
 use std::collections::BTreeMap;
 
@@ -66,8 +68,12 @@ pub(crate) struct GuideRun {
 /// Why a node has a list for a partition in which it does not vote.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Role {
-    FormerVoter { has_answered_sync: bool },
+    FormerVoter {
+        has_answered_sync: bool,
+    },
     Heir(GuideRun),
+    /// An heir of N guides in an earlier run.
+    RestartedHeir(NodeId),
 }
 
 /// A node's lists, for all the partitions in which it votes or has a [`Role`]. Empty lists are left out.
@@ -105,9 +111,46 @@ impl PreviousOwnerLists {
 
     /// The guide whose heir this node is.
     pub fn guide(&self, partition: Partition) -> Option<GuideRun> {
-        match self.roles.get(&partition)? {
-            Role::Heir(guide) if self.of(partition) != PreviousOwners::Unknown => Some(*guide),
-            _ => None,
+        let guide = match *self.roles.get(&partition)? {
+            Role::Heir(guide) => guide,
+            Role::RestartedHeir(node) => GuideRun { node, run: None },
+            Role::FormerVoter { .. } => return None,
+        };
+        (self.of(partition) != PreviousOwners::Unknown).then_some(guide)
+    }
+
+    /// The partitions in which this node is the heir of N guides, each with one of those.
+    pub fn lasting_inheritances(&self) -> impl Iterator<Item = (Partition, NodeId)> {
+        let lasting =
+            |it: &Partition| Some((*it, self.guide(*it).filter(|it| it.run.is_none())?.node));
+        self.roles.keys().filter_map(lasting)
+    }
+
+    /// Keeps only what holds on a disk that may be old.
+    pub fn restart(&mut self) {
+        let lasting = self.lasting_inheritances();
+        self.roles = lasting
+            .map(|(it, guide)| (it, Role::RestartedHeir(guide)))
+            .collect();
+        self.lists
+            .retain(|seats, _| self.roles.contains_key(&seats.partition));
+    }
+
+    /// Every owner and previous owner has been heard in this run, under the present member list.
+    pub fn confirm_inheritance(&mut self, partition: Partition) {
+        if let Some(guide) = self.guide(partition) {
+            self.roles.insert(partition, Role::Heir(guide));
+        }
+    }
+
+    /// Partitions may have changed hands.
+    pub fn drop_unconfirmed(&mut self) {
+        let ended = self
+            .roles
+            .iter()
+            .filter(|(_, role)| matches!(role, Role::RestartedHeir(_)));
+        for partition in Vec::from_iter(ended.map(|(partition, _)| *partition)) {
+            self.forget_partition(partition);
         }
     }
 
@@ -132,7 +175,7 @@ impl PreviousOwnerLists {
     pub fn follow_member_list(&mut self, is_present: impl Fn(NodeId) -> bool) {
         let has_ended = |role: &Role| match role {
             Role::FormerVoter { has_answered_sync } => *has_answered_sync,
-            Role::Heir(guide) => !is_present(guide.node),
+            Role::Heir(GuideRun { node, .. }) | Role::RestartedHeir(node) => !is_present(*node),
         };
         let ended = self.roles.iter().filter(|(_, role)| has_ended(role));
         for partition in Vec::from_iter(ended.map(|(partition, _)| *partition)) {

@@ -23,6 +23,7 @@
 //! 'v' partition:2 hash:12 dot:16               the value of one object version
 //! 'w' partition:2                              that this copy is whole, or whose holes it waits for
 //! 'x' generation:4 partition:2 hash:12 dot:16  a key's consecutive receipts, from that one on
+//! 'z'                                          the previous owners of the partitions that are moving in
 //! ```
 //!
 //! A key's hash begins with its position, so the rows under any branch of a tree are one scan. A key's name is stored only
@@ -59,6 +60,7 @@ pub const TENURES: u8 = b't';
 pub const VALUES: u8 = b'v';
 pub const COPY_NOTES: u8 = b'w';
 pub const RECEIPTS: u8 = b'x';
+pub const HERITAGE: &[u8] = b"z";
 
 pub const OLD_RECORDS: u8 = b'i';
 pub const OLD_UNDELIVERED: u8 = b'u';

@@ -16,7 +16,7 @@ use crate::identity::StoredName;
 use crate::membership::decode_record;
 use crate::message::Id;
 use crate::pairs::Note;
-use crate::readiness::{CopyNote, Ownership};
+use crate::readiness::{CopyNote, Heritage, Ownership};
 
 const AUDIT_BATCHES: u16 = 1024;
 /// Once an audit has changed so much, further receipts that have no value are taken to have aged out.
@@ -32,6 +32,7 @@ pub(crate) struct Stored {
     pub ownerships: Vec<(Partition, Ownership)>,
     pub copy_notes: Vec<(Partition, CopyNote)>,
     pub covers: Option<Note>,
+    pub heritage: Heritage,
     pub rows_salvaged: u64,
 }
 
@@ -161,6 +162,9 @@ impl Store {
         let covers = self.staging.get(layout::COVERS)?;
         stored.covers = (covers.and_then(|it| postcard::from_bytes::<Note>(&it).ok()))
             .filter(|it| it.is_within(self.layout.partitions));
+        let heritage = self.staging.get(layout::HERITAGE)?;
+        stored.heritage =
+            (heritage.and_then(|it| postcard::from_bytes(&it).ok())).unwrap_or_default();
         stored.founded = self.staging.get(layout::FOUNDED)?.is_some();
         let partitions = self.layout.partitions;
         self.staging.scan_all(layout::TENURES, |entry, value| {
@@ -213,6 +217,13 @@ impl Store {
             Bytes::from_static(layout::COVERS),
             note.map(encode).map(Bytes::from),
         );
+    }
+
+    pub(crate) fn put_heritage(&mut self, heritage: &Heritage) {
+        let encode = || postcard::to_stdvec(heritage).expect("lists can be written to memory");
+        let value = (!heritage.lists.is_empty()).then(encode).map(Bytes::from);
+        self.staging
+            .set(Bytes::from_static(layout::HERITAGE), value);
     }
 
     pub fn put_copy_note(&mut self, partition: Partition, note: Option<CopyNote>) {

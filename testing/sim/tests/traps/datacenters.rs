@@ -555,6 +555,29 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic = "it has no vote"]
+    fn one_of_four_owners_votes_after_a_restart_while_another_is_down() {
+        let mut cluster = founded(
+            2,
+            Shape {
+                replicas_per_dc: 2,
+                ..Shape::default()
+            },
+            0,
+        );
+        let owners = cluster.owners(&cart("k"));
+        cluster.crash(owners[3]);
+        cluster.run_for(seconds(20));
+        cluster.restart(owners[0]);
+        cluster.run_for(seconds(60));
+        assert_eq!(
+            cluster.node(owners[0]).unwrap().status().catching_up,
+            0,
+            "it has no vote"
+        );
+    }
+
+    #[test]
     #[should_panic = "was confirmed with w=2 when 1 disks had it"]
     fn a_lone_node_with_no_note_of_w_saves_nothing_once_that_has_risen() {
         let mut cluster = founded(1, Shape::default(), 0);

@@ -544,6 +544,69 @@ fn new_owners_vote_although_their_guides_have_restarted_and_a_stranger_is_dead()
     assert_eq!(shown, "1 mug", "the new owners do not vote");
 }
 
+/// The dead member owns the cart neither before nor after.
+#[test]
+fn new_owners_vote_although_they_and_their_guides_have_restarted_and_a_stranger_is_dead() {
+    let shape = Shape {
+        partitions: 64,
+        audit: false,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    let key = cart_bound_for(&cluster, &["a4", "b4", "c4"]);
+    let guides = cluster.owners(&key);
+    cluster.save(guides[0], &key, add("mug", 1));
+    cluster.crash(*cluster.strangers(&key).last().unwrap());
+    cluster.hold(|item| item.answers_pull());
+    let joiners = [0, 1, 2].map(|dc| cluster.join(dc));
+    cluster.run_for(seconds(10));
+    guides
+        .into_iter()
+        .chain(joiners)
+        .for_each(|host| cluster.restart(host));
+    cluster.take_held();
+    cluster.release();
+    cluster.run_for(seconds(120));
+    let shown = cluster.shows(joiners[0], &key);
+    assert_eq!(shown, "1 mug", "the new owners do not vote");
+}
+
+/// The member that does not come back is in the joiner's data center, and owns the cart neither before nor after.
+/// `meanwhile` happens while only the cart's old and new owners are down too.
+pub fn cut_the_power_in_a_join(meanwhile: fn(&mut Cluster, &Key)) {
+    let shape = Shape {
+        partitions: 64,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    let key = cart_bound_for(&cluster, &["a4"]);
+    let owners = cluster.owners(&key);
+    let predecessor = owners[0];
+    let dead = crate::neighbours(&cluster, predecessor)[0];
+    cluster.save(predecessor, &key, add("mug", 1));
+    cluster.hold(|item| item.answers_pull());
+    let joiner = cluster.join(0);
+    cluster.run_for(seconds(10));
+    cluster.hosts().for_each(|host| cluster.crash(host));
+    cluster.take_held();
+    cluster.release();
+    let (late, early): (Vec<_>, Vec<_>) = cluster
+        .hosts()
+        .filter(|it| *it != dead)
+        .partition(|it| *it == joiner || owners.contains(it));
+    early.into_iter().for_each(|host| cluster.start(host));
+    meanwhile(&mut cluster, &key);
+    late.into_iter().for_each(|host| cluster.start(host));
+    cluster.run_for(seconds(60));
+    assert_eq!(cluster.shows(joiner, &key), "1 mug", "the join hangs");
+    cluster.finish();
+}
+
+#[test]
+fn a_join_ends_after_a_power_cut_although_a_stranger_stays_dead() {
+    cut_the_power_in_a_join(|_, _| {});
+}
+
 /// Under their ring of two, one is the only owner and the other a spare. The first may turn out to be an owner in earnest, and
 /// then has nothing to hand over.
 #[test]

@@ -548,6 +548,13 @@ fn a_node_with_a_slow_clock_hides_a_cart_that_cannot_be_destroyed() {
     cluster.finish();
 }
 
+fn fill(round: usize) -> Write {
+    Write {
+        changes: Vec::from_iter((0..240).map(|n| Change::Add(format!("{round}{n:0>200}"), 1))),
+        ..add("", 1)
+    }
+}
+
 #[test]
 fn lines_that_cannot_be_destroyed_do_not_pile_up_without_end() {
     let shape = Shape {
@@ -559,10 +566,6 @@ fn lines_that_cannot_be_destroyed_do_not_pile_up_without_end() {
     let [a, _, c] = cluster.owners(&key).try_into().unwrap();
     cluster.crash(c);
     cluster.run_for(seconds(10));
-    let fill = |round: usize| Write {
-        changes: Vec::from_iter((0..240).map(|n| Change::Add(format!("{round}{n:0>200}"), 1))),
-        ..add("", 1)
-    };
     for round in 0..10 {
         let write = cluster.begin(a, &key, fill(round));
         cluster.wait(write);
@@ -665,4 +668,31 @@ fn a_deadline_that_is_given_after_its_cart_was_emptied_is_swept() {
         assert_eq!(cluster.bytes_in_entries_with(host, key.name()), 0);
     }
     cluster.finish();
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "an empty key refused a cart that fits"]
+    fn a_key_takes_a_cart_however_many_have_expired_on_it_in_an_outage() {
+        let shape = Shape {
+            nodes_per_dc: 2,
+            max_cart_bytes: 64 << 10,
+            ..Shape::default()
+        };
+        let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+        let [a, _, c] = cluster.owners(&key).try_into().unwrap();
+        cluster.crash(c);
+        cluster.run_for(seconds(10));
+        for round in 0..10 {
+            let answer = crate::known_issues::answer_to(&mut cluster, a, &key, fill(round));
+            assert!(
+                answer.starts_with("saved"),
+                "an empty key refused a cart that fits"
+            );
+            renew(&mut cluster, a, &key, 1);
+            cluster.run_for(seconds(2));
+        }
+    }
 }

@@ -158,7 +158,7 @@ fn an_add_that_two_restarted_owners_confirm_is_told_its_quantity_by_the_third() 
 }
 
 /// Only the new owners get further adds, and only the previous ones are fit to be read, until the held packets are released.
-pub fn a_mug_and_three_new_owners() -> (Cluster, Key) {
+fn a_mug_and_three_new_owners() -> (Cluster, Key) {
     let shape = Shape {
         partitions: 64,
         ..Shape::default()
@@ -170,6 +170,16 @@ pub fn a_mug_and_three_new_owners() -> (Cluster, Key) {
     (0..3).for_each(|dc| _ = cluster.join(dc));
     cluster.run_for(seconds(2));
     (cluster, key)
+}
+
+#[test]
+fn an_add_is_told_its_quantity_while_all_owners_are_new() {
+    let (mut cluster, key) = a_mug_and_three_new_owners();
+    for (host, quantity) in cluster.hosts().zip(2..) {
+        let added = cluster.save(host, &key, add("mug", 1));
+        let reported = cluster.operation(added).reported;
+        assert_eq!(reported.expect("the add has no quantity"), quantity);
+    }
 }
 
 #[test]

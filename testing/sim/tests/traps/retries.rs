@@ -368,6 +368,7 @@ fn a_retry_that_reaches_new_owners_before_the_records_do_brings_nothing_back() {
         strict: true,
         ..Read::default()
     };
+    let before = cluster.counters().get("reads_with_caretakers");
     let early = cluster.read_with(successors[1], &key, strict.clone());
     assert_eq!(
         (
@@ -376,7 +377,7 @@ fn a_retry_that_reaches_new_owners_before_the_records_do_brings_nothing_back() {
         ),
         ("nothing", 0)
     );
-    assert_eq!(cluster.counters().get("reads_with_caretakers"), 1);
+    assert_eq!(cluster.counters().get("reads_with_caretakers"), before + 1);
     let partition = cluster.layout().partition_of(&key);
     for host in successors {
         assert!(

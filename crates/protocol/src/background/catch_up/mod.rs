@@ -20,7 +20,7 @@ use super::syncs::{Purpose, Synced, Syncs};
 use crate::local::{Local, ReplyTo};
 use crate::membership::{random_members, reconcile};
 use crate::readiness::rule::{self, Coverage, Facts, Grounds, Guide, Sources};
-use crate::readiness::{Readiness, Seats, Wholeness};
+use crate::readiness::{GuideRun, Readiness, Seats, Wholeness};
 use crate::steps::Steps;
 use crate::store::Digest;
 use crate::time::millis;
@@ -99,6 +99,9 @@ impl CatchUp {
     pub fn beat(&mut self, local: &mut Local, syncs: &mut Syncs) {
         self.check_epoch(local);
         (local.partitions).follow_unread_files(&local.view, &local.store);
+        if local.settings.level >= Level::V12 {
+            (local.partitions).store_heritage(&local.view, &mut local.store);
+        }
         if local.partitions.catching_up().is_empty()
             && local.partitions.unsettled().next().is_none()
         {
@@ -242,9 +245,12 @@ impl CatchUp {
             }
 
             // A sweep of the data center goes on trying the members that were out of reach.
+            // An heir may need it too, to do without a previous owner elsewhere.
+            let is_stuck_heir =
+                facts.previous_owners == Coverage::AllInReach && progress.first_guide().is_none();
             let sweeps_dc = sources != Sources::Inquiry
                 && facts.may_sweep
-                && facts.guide == Guide::None
+                && (facts.guide == Guide::None || is_stuck_heir)
                 && !facts.own.has_moved_in();
             if sweeps_dc || sources == Sources::Census {
                 for peer in free
@@ -687,20 +693,19 @@ fn previous_owners(local: &Local, partition: Partition, progress: &Progress) -> 
 }
 
 fn consider_inheriting(local: &mut Local, partition: Partition, progress: &Progress) {
-    let inherited = local.partitions.inheritance(partition);
-    let outlives_restarts = inherited.is_some_and(|(guide, _)| guide.run.is_none());
-    let Some(mut guide) = progress.first_guide().filter(|_| !outlives_restarts) else {
-        return;
-    };
-    guide
-        .run
-        .take_if(|_| progress.count_guides() >= local.view.seats());
-    let named = previous_owners(local, partition, progress);
     let owners = local.view.ring().owners(partition);
     let holds_this_ring = |node: &NodeId| *node == local.me || progress.heard(*node).is_some();
-    if owners.iter().chain(&named).all(holds_this_ring) {
-        local
-            .partitions
-            .inherit(partition, guide, &named, &local.view);
+    let all_hold_this_ring = |named: &[NodeId]| owners.iter().chain(named).all(holds_this_ring);
+    if let Some((GuideRun { run: None, .. }, named)) = local.partitions.inheritance(partition) {
+        if all_hold_this_ring(named.names()) {
+            local.partitions.confirm_inheritance(partition);
+        }
+    } else if let Some(mut guide) = progress.first_guide() {
+        let named = previous_owners(local, partition, progress);
+        let is_known = |node: NodeId| owners.contains(&node) || named.contains(&node);
+        (guide.run).take_if(|_| progress.count_guides(is_known) >= local.view.seats());
+        if all_hold_this_ring(&named) {
+            (local.partitions).inherit(partition, guide, &named, &local.view);
+        }
     }
 }

@@ -159,9 +159,15 @@ impl Progress {
         Some(GuideRun { node, run })
     }
 
-    pub fn count_guides(&self) -> usize {
-        let is_guide = |it: &&Speaker| self.guides().any(|(node, _)| node == it.node);
-        self.speakers.iter().filter(is_guide).count()
+    /// The voters and former voters that an heir is sure to sync with, along with all whom they name.
+    pub fn count_guides(&self, is_known: impl Fn(NodeId) -> bool) -> usize {
+        let counts = |it: &&Speaker| {
+            let is_heeded = |said: &Testimony| {
+                said.is_of_guide() && said.previous_owners.names().iter().all(|it| is_known(*it))
+            };
+            is_known(it.node) && it.synced.iter().chain([&it.heard]).any(is_heeded)
+        };
+        self.speakers.iter().filter(counts).count()
     }
 
     /// The members that any guide names. One guide's list would do. Taking them all costs little, and guards

@@ -59,6 +59,10 @@ impl Peers {
         self.novices.1 = Time::default();
     }
 
+    pub fn has_met_a_voter(&self) -> bool {
+        self.novices.1 == Time::default()
+    }
+
     /// Whether every member has answered the roll or is silent. Until then there may be holders that are not known.
     pub fn has_heard_all(&self) -> bool {
         self.unheard.is_empty() && !self.is_list_growing()

@@ -10,7 +10,6 @@ mod refusals;
 mod refused_sets;
 mod reverts;
 mod stale_reads;
-mod transports;
 mod unavoidable;
 mod untimely_reverts;
 

@@ -8,7 +8,6 @@ use cartwheel_sim::{
 };
 
 use super::{A, B, C, answer_to, at_snapshot, cluster_of, read_strictly, shape};
-use crate::cart_bound_for;
 
 /// No message is lost.
 #[test]
@@ -27,33 +26,6 @@ fn a_write_waits_for_a_link_that_has_suddenly_become_very_slow() {
         answer, "refused",
         "a write was refused with every node in reach"
     );
-}
-
-/// The dead member owns the cart neither before nor after. The new owners have forgotten what the guides told them.
-#[test]
-#[should_panic = "the new owners do not vote"]
-fn new_owners_vote_although_they_and_their_guides_have_restarted_and_a_stranger_is_dead() {
-    let shape = Shape {
-        partitions: 64,
-        ..shape(3)
-    };
-    let mut cluster = Cluster::settled(shape, 0);
-    let key = cart_bound_for(&cluster, &["a4", "b4", "c4"]);
-    let guides = cluster.owners(&key);
-    cluster.save(guides[0], &key, add("mug", 1));
-    cluster.crash(*cluster.strangers(&key).last().unwrap());
-    cluster.hold(|item| item.answers_pull());
-    let joiners = [0, 1, 2].map(|dc| cluster.join(dc));
-    cluster.run_for(seconds(10));
-    guides
-        .into_iter()
-        .chain(joiners)
-        .for_each(|host| cluster.restart(host));
-    cluster.take_held();
-    cluster.release();
-    cluster.run_for(seconds(120));
-    let shown = cluster.shows(joiners[0], &key);
-    assert_eq!(shown, "1 mug", "the new owners do not vote");
 }
 
 #[test]
@@ -133,26 +105,6 @@ fn a_write_just_after_a_heal_waits_for_a_slow_link() {
     write_as_peers_return(|cluster| _ = cluster.isolate(&[A]), Cluster::mend_all);
 }
 
-/// After each step the node checks with its peers, and waits for those that have just been cut off. The write gets no further meanwhile.
-#[test]
-#[should_panic = "the write took over 2 s"]
-fn a_write_is_saved_in_time_although_the_clock_steps_again_and_again_in_a_new_cut() {
-    let shape = Shape {
-        round_trips: [40, 60, 80].map(millis),
-        ..shape(3)
-    };
-    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
-    let strangers = cluster.strangers(&key);
-    let coordinator = strangers[0];
-    cluster.isolate(&[coordinator, *strangers.last().unwrap()]);
-    let write = cluster.begin(coordinator, &key, add("mug", 1));
-    for _ in 0..8 {
-        cluster.run_for(millis(310));
-        cluster.jump_clock(coordinator, seconds(30));
-    }
-    assert_saved_in_time(&mut cluster, write);
-}
-
 /// Large values keep the link busy for minutes. Its queue is so short that it drops every datagram meanwhile, and a sweep needs pongs.
 #[test]
 #[should_panic = "the cart was not swept"]
@@ -190,15 +142,6 @@ fn a_cart_is_swept_although_streams_leave_no_room_for_datagrams() {
 fn a_read_of_every_owner_is_not_degraded_after_an_owners_clock_has_jumped() {
     let degraded = crate::catching_up::degraded_reads_after_a_jump(3);
     assert_eq!(degraded, 0, "a read of every owner was degraded");
-}
-
-#[test]
-#[should_panic = "the add has no quantity"]
-fn an_add_is_told_its_quantity_while_all_owners_are_new() {
-    let (mut cluster, key) = crate::reports::a_mug_and_three_new_owners();
-    let added = cluster.save(0, &key, add("mug", 1));
-    let reported = cluster.operation(added).reported;
-    assert_eq!(reported.expect("the add has no quantity"), 2);
 }
 
 /// The sleeper cannot tell the dead owner from a slow witness of a revert.
@@ -338,4 +281,24 @@ fn a_node_that_has_just_started_on_an_empty_disk_takes_a_degraded_write_in_time(
         cluster.start(A);
         cluster.save(B, &cart("k"), add("mug", 1));
     }
+}
+
+#[test]
+#[should_panic = "the join hangs"]
+fn a_join_ends_after_a_power_cut_although_a_stranger_stays_dead_and_another_leaves() {
+    crate::newcomers::cut_the_power_in_a_join(|cluster, key| {
+        let leaver = crate::neighbours(cluster, cluster.owners(key)[2])[0];
+        assert!(cluster.leave(leaver, leaver));
+        cluster.run_for(seconds(5));
+    });
+}
+
+#[test]
+#[should_panic = "the add has no quantity"]
+fn an_add_is_told_its_quantity_although_its_owners_have_all_just_restarted() {
+    let mut cluster = cluster_of(1);
+    [A, B, C].into_iter().for_each(|it| cluster.restart(it));
+    let added = cluster.save(A, &cart("k"), add("mug", 1));
+    let reported = cluster.operation(added).reported;
+    assert_eq!(reported.expect("the add has no quantity"), 1);
 }

@@ -1,4 +1,4 @@
-//! Writes that are refused or late when datagrams and streams fare differently.
+//! Writes are saved in time however often a node's clock jumps in a cut.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use cartwheel_checker::OperationId;
 use cartwheel_protocol::Traffic;
 use cartwheel_sim::{Cluster, Host, Item, Kind, Shape, add, cart, millis, seconds};
 
-use super::{A, B, C, shape};
+use crate::known_issues::{A, B, C, assert_saved_in_time, shape};
 
 fn is_datagram(item: &Item) -> bool {
     !item.is_work() && matches!(item.traffic, Traffic::Gossip | Traffic::Request)
@@ -70,7 +70,6 @@ fn refuses_after_a_heal(seed: u64, jumps: usize) -> bool {
 
 /// The order in which messages cross decides, so the story is told several times.
 #[test]
-#[should_panic = "a node took late messages for a revert"]
 fn writes_are_saved_after_a_heal_although_a_clock_jumped_many_times_in_the_cut() {
     for seed in 0..36 {
         assert!(!refuses_after_a_heal(seed, 1));
@@ -79,4 +78,23 @@ fn writes_are_saved_after_a_heal_although_a_clock_jumped_many_times_in_the_cut()
             "a node took late messages for a revert"
         );
     }
+}
+
+/// After each step the node checks with its peers, of which most have just been cut off.
+#[test]
+fn a_write_is_saved_in_time_although_the_clock_steps_again_and_again_in_a_new_cut() {
+    let shape = Shape {
+        round_trips: [40, 60, 80].map(millis),
+        ..shape(3)
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    let strangers = cluster.strangers(&key);
+    let coordinator = strangers[0];
+    cluster.isolate(&[coordinator, *strangers.last().unwrap()]);
+    let write = cluster.begin(coordinator, &key, add("mug", 1));
+    for _ in 0..8 {
+        cluster.run_for(millis(310));
+        cluster.jump_clock(coordinator, seconds(30));
+    }
+    assert_saved_in_time(&mut cluster, write);
 }
