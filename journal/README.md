@@ -348,7 +348,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A read misses a holder that reaches no owner](bug-holder-reaches-no-owner.md) (fixed): a relay for marks helped, and holders that tell every member ended it.
 - [A degraded read showed half of a request](bug-degraded-read-shows-half.md) (fixed): a later edit's context brought the removal without the add.
 - [An edit shows before the request that it built on](bug-edit-shows-before-its-cause.md) (a limit): to carry that request's removal would show half of it.
-- [`HINCRBY` answered with the previous owners' quantity](bug-previous-owners-give-a-quantity.md) (fixed in part): only owners have a say now, and while all are new the answer is nil.
+- [`HINCRBY` answered with the previous owners' quantity](bug-previous-owners-give-a-quantity.md) (fixed): only owners report, and while all are new the add reads its line.
 - [`HINCRBY` answered with one owner's quantity](bug-one-owners-quantity.md) (fixed, unless every copy of the earlier add is out of reach): it answers nil if an owner that is catching up has more.
 - [A `DEL` left what an owner that was catching up held](bug-removal-passes-over-an-owner.md) (fixed): the read before it now takes such copies in.
 - [A degraded read counts a retry twice just after a heal](bug-settled-twin-travels-alone.md) (fixed in part): rows wait for the records that a cut has stranded, and bring those that were settled in the last two minutes.
@@ -364,7 +364,11 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A full node lost every vote for one missed write](bug-full-node-loses-every-vote.md) (fixed).
 - [Adding nodes never relieved full disks](bug-full-disks-stop-a-join.md) (fixed).
 - [An owner behind a very slow link kept a cluster from settling](bug-slow-owner-makes-endless-pairs.md) (fixed).
-- [Joins or leaves in two data centers stopped reads](bug-overlapping-moves-stop-reads.md) (fixed but for scans).
+- [Joins or leaves in two data centers stopped reads](bug-overlapping-moves-stop-reads.md) (fixed).
+- [Moves in two data centers stopped scans, and any move held up exports](bug-moves-stop-scans.md) (fixed, but for imports, and exports with a member away).
+- [The slot map named a node whose port was closed](bug-slot-map-names-a-closed-port.md) (fixed).
+- [Writes were refused or late when a clock jumped again and again in a cut](bug-clock-jumps-refuse-writes.md) (fixed).
+- [A node that could not relabel its disk heard no peer](bug-unlabelled-disk-deafens-its-node.md) (fixed).
 - [Each change of owners failed the reads that were under way](bug-ring-change-fails-reads-under-way.md) (fixed).
 - [A pause beside a restart stopped reads for a whole outage](bug-pause-beside-a-restart-ends-a-pair.md) (fixed).
 - [`can-stop` said yes, and checkouts then failed](bug-cover-cannot-tell-the-time.md) (fixed): a cover could not tell the time.
@@ -392,7 +396,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Writes waited for what they could do without](bug-late-seeds.md) (fixed in part): four causes behind the late seeds.
 - [Reads are degraded just after an owner's clock has jumped](bug-degraded-after-a-clock-jump.md) (open): they were reads of all three owners, of which one was catching up.
 - [A write was refused without a try of a member that was back](bug-refused-without-a-try.md) (fixed).
-- [One dead member keeps new owners from voting](bug-dead-member-stops-new-owners.md) (fixed, unless the guides and the new owners all restart during the move): the last voters go on guiding.
+- [One dead member keeps new owners from voting](bug-dead-member-stops-new-owners.md) (fixed, unless the ring changes again while all who take part in a move restart): the last voters go on guiding.
 - [A bad sector and a restart stop two owners until an operator acts](bug-bad-sector-and-restart.md) (open): each waits for the other to vote.
 - [Reads waited for a disk that hung](bug-reads-wait-for-a-hung-disk.md) (fixed): a node passes its own disk over, and a hedge past another owner's is refunded.
 - [Large writes hung when TCP failed and UDP worked](bug-large-writes-hang-without-tcp.md) (fixed).

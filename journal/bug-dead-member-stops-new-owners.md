@@ -1,6 +1,6 @@
 # One dead member keeps new owners from voting
 
-*2027-01-05. Status: fixed, unless the guides and the new owners all restart during the move.*
+*2027-01-05. Status: fixed, unless the ring changes again while all who take part in a move restart.*
 
 ## How it showed
 
@@ -23,7 +23,14 @@ that very run of the guide. `readiness/previous_owners.rs` has the argument.
 A guide that has restarted may be on an older disk, so an heir could not go on with it. But an heir that has heard N guides keeps all their lists, and so syncs with them all. One of them still has
 its rows unless N disks were lost, which is all that a restart of every owner counts on too. So such an heir votes whichever of its guides have restarted.
 
-Lists are kept only in memory. If the heirs restart as well, or have heard fewer than N guides, the new owners take a census as before, and that waits for every member.
+*2027-01-09.* Lists were kept only in memory, so a power cut during any move left a census as the only way, and that waits for every member. An heir of N guides now [stores its list](../crates/protocol/src/readiness/heritage.rs), at level 12.
+A former voter counts as a guide beside the owners that vote, if they name it and all whom it names. So an ordinary join has N guides too.
+
+A stored list may be on an old disk, and others may have voted since on syncs that the heir has forgotten. So it is dropped if partitions move before the heir has heard every owner and previous owner again.
+The new owners then take a census as before, as they do if they have heard fewer than N guides.
+The model has stored lists, and passes three million schedules. Its first million also pass if a stored list is never dropped, so that rule rests on the argument alone.
+
+To take a list from whoever says that it is still handing the partition over would need no new entry. It was rejected on paper: that may be a predecessor's predecessor, and one old disk beside a dead node would then hide a write.
 
 ## Tests
 
@@ -32,11 +39,13 @@ Lists are kept only in memory. If the heirs restart as well, or have heard fewer
 - `mirrors_that_join_together_do_not_vote_while_a_predecessor_is_dead`
 - The model in `readiness/model.rs` has former voters, heirs and inquiries.
 - `new_owners_vote_although_their_guides_have_restarted_and_a_stranger_is_dead`
-- `new_owners_vote_although_they_and_their_guides_have_restarted_and_a_stranger_is_dead`, which is expected to fail
+- `new_owners_vote_although_they_and_their_guides_have_restarted_and_a_stranger_is_dead`
+- `a_join_ends_after_a_power_cut_although_a_stranger_stays_dead`, with the planted bug `an-heir-counts-no-former-voter-beside-the-owners`
 
 ## Cost
 
 A new owner makes one more round of inquiries before it copies anything. `Compared` may now list previous owners for a partition in which its sender does not vote.
+A node that is moving in writes some 30 bytes for each such partition whenever the member list changes.
 
 ## Attempts that failed
 

@@ -1,6 +1,6 @@
 # `HINCRBY` answered with the previous owners' quantity
 
-*2027-01-05. Status: fixed, but the answer is now nil.*
+*2027-01-05. Status: fixed.*
 
 ## How it showed
 
@@ -23,7 +23,7 @@ Only an owner reports (`report.rs`). An add that reads its line takes no quantit
 ## Cost
 
 Such adds are saved and answered with nil until one new owner has the partition, on which typed clients may throw. Redis reads of those keys failed meanwhile already.
-The recorder counts those as findings too: the two seeds had 13 after the fix, and no wrong number. `an_add_is_told_its_quantity_while_all_owners_are_new` is expected to fail.
+The recorder counts those as findings too: the two seeds had 13 after the fix, and no wrong number. `an_add_is_told_its_quantity_while_all_owners_are_new` was expected to fail.
 It takes a key whose owners all change at once. An add that is in doubt also gets nil if the only owner in reach has restarted and cannot vote yet.
 
 ## Attempts that failed
@@ -34,3 +34,13 @@ On paper: merge the new owners' copies with the previous ones'. That is right on
 
 In the simulator, 500 adds ran through each of a join, a leave, a restart, a rolling restart that waits for "settled", and a restart beside a paused node, with two seeds. None got nil or a wrong number.
 Restarting six nodes in under two seconds gave nil to 93 of 500. A degraded add could still get [a wrong number](bug-one-owners-quantity.md), which has been fixed since.
+
+## The answer is a number again
+
+*2027-01-09.* [Routine changes under load](results/routine-changes.md) gave nil to 41 adds in ten minutes, with no fault.
+
+[Caretakers](caretakers.md) had since made a quorum for reads of such keys. But an add that no owner reported on read its line only if it had passed an owner over. It now reads whenever R owners are in reach.
+The first version also read while a cluster was being founded, when no read can succeed, and 90 founders then sent eleven times the packets that a story allows. So the node must have met a member that has voted.
+
+Such an add takes one or two more round trips, or 0.4 s if the read finds no quorum. The test is `an_add_is_told_its_quantity_while_all_owners_are_new`, now through every node.
+`a_retry_that_reaches_new_owners_before_the_records_do_brings_nothing_back` counts the reads with caretakers from just before its own, since its add now makes one too.

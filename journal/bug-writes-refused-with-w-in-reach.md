@@ -20,7 +20,13 @@ The three tests of slow links cannot pass while a node that has been cut off for
 
 ## Fix
 
-None has been made yet, but for [removals after a restart](bug-removals-refused-after-a-restart.md).
+None has been made yet, but for [removals after a restart](bug-removals-refused-after-a-restart.md) and [clocks that jump](bug-clock-jumps-refuse-writes.md).
+
+*2027-01-09.* The rest were thought through again, and nothing was built.
+
+- **The late first refusal** is twice the last round trip, on top of the usual waits. To shorten that would refuse more writes over slow links.
+- **A challenger** could relay writes to a member. But peers would have to take work from a process that they have fenced, and that may turn out to be an impostor. Its client ports are closed meanwhile, unless its seeds were late.
+- **An empty disk beside a dead member** loses 0.3 s in waiting for most of its seeds. That wait keeps a stolen seed from being believed.
 
 ## Tests
 
@@ -30,7 +36,6 @@ These are expected to fail:
 - `a_write_just_after_a_heal_waits_for_a_slow_link`
 - `a_write_just_after_its_peers_start_waits_for_a_slow_link`
 - `a_node_that_takes_its_name_at_a_new_address_saves_a_write_in_time`
-- `a_write_is_saved_in_time_although_the_clock_steps_again_and_again_in_a_new_cut`
 - `a_retry_that_must_be_stored_again_is_saved_in_time_although_datagrams_are_lost`
 
 ## Cost

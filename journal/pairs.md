@@ -42,7 +42,8 @@ A promise outlasts its partner's death. If the third owner returns and a partner
 
 - A clean stop does not wait for a cover, and no operator can vouch for two disks that have both lost power.
 - A cover does not answer alone a read that needs a second owner's clock, or must share something with a majority.
-- Only keys with three owners have pairs.
+- Only keys with three owners have pairs. With four or five, a sync with N - W + 1 voters would find every write at the usual W. But not one at `w=2` that only an old disk and the absent owner had, which `r=3` is promised. So it was not built.
+- A partner that pauses for long beside a wiped one may be a snapshot from an earlier pair, and nobody in reach can tell.
 
 ## Wrong guesses
 
