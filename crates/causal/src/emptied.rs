@@ -13,7 +13,8 @@
 //! is mostly one byte (`encoding.rs`). A shadow too many can only leave a shopper a line.
 
 use crate::dots::Dots;
-use crate::row::DEAD;
+use crate::labels::Kind;
+use crate::row::{DEAD, Run};
 use crate::{Context, Lane, Plan, Row, Sign, Span};
 
 /// No actor has this bit.
@@ -47,6 +48,30 @@ impl Row {
         let ending = self.runs.iter().filter(|run| run.state != DEAD);
         let from_the_start = |span| shadow(Span { start: 0, ..span });
         Self::of_dead(&ending.map(|run| from_the_start(run.span)).collect())
+    }
+
+    /// What sets have replaced in items that have nothing live any more, as dead. The line's removal had not seen it, and in a
+    /// context it would pass for a line.
+    pub(crate) fn traces(&self) -> Self {
+        if !self.labels.has(Kind::Superseded) {
+            return Self::default();
+        }
+        self.rewrite(|run| {
+            let label = self.labels.get(run.state)?;
+            (label.kind == Kind::Superseded
+                && crate::is_item(label.field)
+                && self.labels.states_of(label.field).len() == 1)
+                .then_some(Run { state: DEAD, ..run })
+        })
+    }
+
+    /// This stored row, with no trace of the lines that have gone.
+    #[must_use]
+    pub fn burying_traces(self) -> Self {
+        match self.traces() {
+            none if none.is_empty() => self,
+            traces => self.merge(&traces),
+        }
     }
 
     /// The shadows that this row knows of, as dead. A write that repeats an emptying's ends as a burial does so with its shadows.

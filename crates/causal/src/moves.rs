@@ -87,10 +87,11 @@ impl Row {
     /// This row as a client is to see it, without what has been moved to other carts. The result must never be stored.
     #[inline]
     pub fn hiding_moves(&self) -> Cow<'_, Self> {
-        match self.has_moves() {
-            true => Cow::Owned(self.merge(&Moves::of(self).hidden().superseded_in(MOVES_FIELD))),
-            false => Cow::Borrowed(self),
+        if !self.has_moves() {
+            return Cow::Borrowed(self);
         }
+        let shown = self.merge(&Moves::of(self).hidden().superseded_in(MOVES_FIELD));
+        Cow::Owned(shown.merge(&shown.traces().superseded_in(MOVES_FIELD)))
     }
 
     /// The dots that [`Self::hiding_moves`] has hidden in this row, as dead.
@@ -182,12 +183,14 @@ impl<'a> Moves<'a> {
     /// The dots of grafts that stay although the guest's have ended, as dead.
     fn kept(&self) -> Row {
         let kept = self.all().map(|it| {
-            let (was_emptied, was_edited) =
-                (self.was_emptied(it), self.guest.edited_since(it.made));
+            let may_be_cut_off = it.notes.has_missed_an_owner || !it.notes.is_on_majority;
+            let keeps_all =
+                self.was_emptied(it) || (may_be_cut_off && self.guest.lost_a_line_since(it.made));
+            let was_edited = self.guest.edited_since(it.made);
             let fields = it.brought.labels.iter().map(|it| it.field);
             let staying = it
                 .brought
-                .only_fields(fields.filter(|it| was_emptied || was_edited(it)));
+                .only_fields(fields.filter(|it| keeps_all || was_edited(it)));
             let live = self.guest.live_runs().take_while(|_| !staying.is_empty());
             let live = live.flat_map(|(label, span)| images(&it.guest, label, span));
             staying.seen().without(&Row::killing(live))

@@ -73,15 +73,3 @@ fn spared_details_outlast_a_set_and_move_to_another_cart_as_any_do() {
     let row = store(&row, &cart.write(2, &row, &[set("mug", 5)]));
     assert_eq!(shows(&row), (5, true));
 }
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic = "the mug has lost its price"]
-    fn a_unit_that_was_out_of_a_checkouts_reach_keeps_its_price() {
-        let (_, [priced, second, _]) = three_mugs();
-        let row = store(&priced.merge(&second), &checkout(&priced, &priced));
-        assert_eq!(shows(&row), (1, true), "the mug has lost its price");
-    }
-}

@@ -45,7 +45,8 @@ impl Side {
     fn store(&mut self, copy: &Row) {
         let (merged, had_collision) = self.guest.merge_keeping_both(copy);
         assert!(!had_collision);
-        self.guest = Row::decode(&merged.burying_idle_lowerings().encode()).unwrap();
+        self.guest =
+            Row::decode(&merged.burying_idle_lowerings().burying_traces().encode()).unwrap();
     }
 
     fn correct(&mut self, crashes_halfway: bool) {
@@ -916,6 +917,23 @@ fn a_line_that_was_saved_for_later_and_moved_back_counts_once_at_a_split_login()
     }
 }
 
+/// The twin is superseded, and its line has gone. A context cannot tell that from a line.
+#[test]
+fn removing_the_last_line_beside_a_replaced_twin_takes_nothing_back() {
+    let mut world = World::default();
+    let twins = world.write_twice([0, 1], add("mug", 1));
+    world.write(0, &[set("mug", 2)]);
+    world.tell(0, 1);
+    world.sides[1].store(&twins);
+    world.merge(0, BOB);
+    world.write(0, &[add("hat", 1)]);
+    world.heal();
+    world.write(0, &[add("pen", 1)]);
+    world.merge(0, ADA);
+    world.write(1, &[remove("hat")]);
+    assert_eq!(quantities(&mut world)[1], 1, "the shopper has lost the hat");
+}
+
 mod known_issues {
     use super::*;
 
@@ -955,24 +973,6 @@ mod known_issues {
             },
         );
         assert_eq!(quantities(&mut world)[0], 2, "a removed unit came back");
-    }
-
-    /// The twin is superseded, and its line has gone. A context cannot tell that from a line.
-    #[test]
-    #[should_panic = "the shopper has lost the hat"]
-    fn removing_the_last_line_beside_a_replaced_twin_takes_nothing_back() {
-        let mut world = World::default();
-        let twins = world.write_twice([0, 1], add("mug", 1));
-        world.write(0, &[set("mug", 2)]);
-        world.tell(0, 1);
-        world.sides[1].store(&twins);
-        world.merge(0, BOB);
-        world.write(0, &[add("hat", 1)]);
-        world.heal();
-        world.write(0, &[add("pen", 1)]);
-        world.merge(0, ADA);
-        world.write(1, &[remove("hat")]);
-        assert_eq!(quantities(&mut world)[1], 1, "the shopper has lost the hat");
     }
 
     #[test]

@@ -131,6 +131,7 @@ impl Writer {
         let may_be_dated =
             local.settings.level >= Level::V12 && context.is_some() && !plan.is_for_an_object;
         let mut date = may_be_dated.then(|| local.time().time);
+        plan.began = date;
         plan.date = date.take_if(|_| may_miss_a_merge(local, &key, w));
         let mut writer = Self::new(ticket, plan, context, timestamp, stamping);
         writer.date = date;

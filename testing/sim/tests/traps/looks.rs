@@ -1,10 +1,11 @@
-//! The read that a removal makes for the sake of its lines' details.
+//! The read that a removal makes for the sake of its lines' details, and the units that it cannot find.
 
 use cartwheel_causal::{Change, details_of};
 use cartwheel_protocol::{Edit, Read, Reply, Request, Write};
-use cartwheel_sim::{cart, seconds};
+use cartwheel_sim::{Cluster, Host, cart, millis, seconds};
 
-use crate::nine;
+use crate::merges::{read, save};
+use crate::{neighbours, nine};
 
 #[test]
 fn a_removal_is_saved_in_time_though_its_look_is_not_answered() {
@@ -27,4 +28,107 @@ fn a_removal_is_saved_in_time_though_its_look_is_not_answered() {
     cluster.run_for(seconds(1));
     let reply = cluster.take_unrecorded();
     assert!(matches!(reply, Some((_, Reply::Saved(_)))), "{reply:?}");
+}
+
+fn add(item: &[u8]) -> Change {
+    let (field, quantity) = (item.into(), 1);
+    Change::Add { field, quantity }
+}
+
+/// Every owner has a pen, and a mug with its price.
+fn priced_mug() -> (Cluster, [Host; 3]) {
+    let (mut cluster, owners) = nine(&cart("k"));
+    let (field, value) = (details_of(b"mug"), "899 cents".into());
+    for change in [add(b"pen"), add(b"mug"), Change::Set { field, value }] {
+        save(&mut cluster, owners[0], cart("k"), None, change);
+    }
+    cluster.run_for(seconds(10));
+    (cluster, owners)
+}
+
+fn removals() -> [Vec<Change>; 2] {
+    let line = [b"mug"[..].into(), details_of(b"mug")].map(|field| Change::Remove { field });
+    [line.into(), vec![Change::Clear]]
+}
+
+fn edit(cluster: &mut Cluster, host: Host, changes: Vec<Change>) {
+    let write = Write {
+        context: Some(read(cluster, host, "k").context()),
+        has_old_context: true,
+        ..Write::of(cart("k"), Edit::Cart(changes))
+    };
+    let reply = cluster.ask_unrecorded(host, Request::Write(write));
+    assert!(matches!(reply, Some(Reply::Saved(_))), "{reply:?}");
+}
+
+/// Whether the one mug has its price once all is settled. No disk keeps that beyond the mug.
+fn has_price_in_the_end(cluster: &mut Cluster, owners: [Host; 3]) -> bool {
+    cluster.heal();
+    cluster.settle();
+    let priced = owners.map(|host| {
+        let cart = read(cluster, host, "k").decoded;
+        assert_eq!(cart.quantity(b"mug"), 1);
+        cart.has_line(&details_of(b"mug"))
+    });
+    assert_eq!(priced, [priced[0]; 3]);
+    let field = b"mug"[..].into();
+    edit(cluster, owners[0], vec![Change::Remove { field }]);
+    cluster.settle();
+    for host in cluster.hosts() {
+        assert_eq!(cluster.bytes_in_entries_with(host, b"899 cents"), 0);
+    }
+    priced[0]
+}
+
+#[test]
+fn a_unit_that_was_out_of_a_checkouts_reach_keeps_its_price() {
+    for is_on_small_side in [true, false] {
+        for removal in removals() {
+            let (mut cluster, owners @ [a, _, c]) = priced_mug();
+            let [d, e] = neighbours(&cluster, c);
+            cluster.isolate(&[c, d, e]);
+            let (adder, remover) = if is_on_small_side { (c, a) } else { (a, c) };
+            save(&mut cluster, adder, cart("k"), None, add(b"mug"));
+            edit(&mut cluster, remover, removal);
+            assert!(has_price_in_the_end(&mut cluster, owners));
+        }
+    }
+}
+
+/// The add's owner stores it first either way.
+#[test]
+fn a_unit_that_overtakes_a_removal_has_the_price_only_if_it_was_added_before() {
+    for is_before in [true, false] {
+        for removal in removals() {
+            let (mut cluster, owners @ [a, _, c]) = priced_mug();
+            let mut writes = [
+                (a, Some(read(&mut cluster, a, "k").context()), removal),
+                (c, None, vec![add(b"mug")]),
+            ];
+            writes.rotate_left(is_before.into());
+            cluster.hold(move |item| (item.to == c || item.from == c) && item.carries_rows());
+            for (host, context, changes) in writes {
+                let write = Write {
+                    context,
+                    w: (host == c).then_some(1),
+                    ..Write::of(cart("k"), Edit::Cart(changes))
+                };
+                cluster.ask_unrecorded(host, Request::Write(write));
+                cluster.run_for(millis(50));
+            }
+            cluster.release();
+            assert_eq!(has_price_in_the_end(&mut cluster, owners), is_before);
+        }
+    }
+}
+
+#[test]
+fn a_deleted_cart_leaves_at_most_forty_bytes_with_its_date() {
+    let (mut cluster, [a, ..]) = priced_mug();
+    for removal in removals() {
+        edit(&mut cluster, a, removal);
+    }
+    cluster.run_for(seconds(120));
+    let bytes = cluster.bytes_in_entries_with(a, &cluster.layout().hash_of(&cart("k")));
+    assert!((1..=40).contains(&bytes), "it has left {bytes} bytes");
 }

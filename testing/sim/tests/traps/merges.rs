@@ -574,6 +574,11 @@ fn a_quantity_that_is_set_between_the_logins_on_two_sides_replaces_the_old() {
     assert_eq!(in_the_end(&mut cluster), "1 hat, 3 mug");
 }
 
+#[test]
+fn a_removal_through_a_node_that_has_yet_to_notice_a_cut_takes_nothing_from_the_shopper() {
+    log_in_on_the_small_side_and_tidy_up(seconds(0));
+}
+
 mod known_issues {
     use super::*;
 
@@ -609,12 +614,6 @@ mod known_issues {
     #[should_panic = "a removed line came back"]
     fn a_merge_in_a_cut_follows_a_correction_that_is_a_minute_late() {
         correct_the_guest(seconds(60));
-    }
-
-    #[test]
-    #[should_panic = "the shopper has lost a line"]
-    fn a_removal_through_a_node_that_has_yet_to_notice_a_cut_takes_nothing_from_the_shopper() {
-        log_in_on_the_small_side_and_tidy_up(seconds(0));
     }
 
     #[test]
