@@ -181,13 +181,14 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Saved data is lost, or a node is stuck
 
-- [A unit that a removal could not see loses its line's details](bug-unseen-unit-loses-its-details.md) (open): a replica cannot tell it from a new line.
+- [A unit that a removal could not see loses its line's details](bug-unseen-unit-loses-its-details.md) (fixed): the removal's date tells it from a new line.
 - [A retried checkout left a line in no order and no cart](bug-retried-checkout-loses-a-line.md) (fixed): what only some attempts took is put back.
-- [Tidying a guest's cart took the shopper's line](bug-tidying-takes-a-line.md) (fixed, but for the start of a cut): a removal that may not meet the merge now saves its time.
+- [Tidying a guest's cart took the shopper's line](bug-tidying-takes-a-line.md) (fixed, but for wrong clocks and two races): a removal now saves its time.
 - [Clearing a guest took a nameless item from the shopper](bug-clear-takes-a-nameless-line.md) (fixed): the empty name was taken for an object's.
 - [A grown cluster confirmed a write on one disk](bug-grown-cluster-saves-on-one-disk.md) (fixed where nodes can write beside the cluster file).
 - [A machine started nodes of the old cluster beside a restore](bug-machine-passes-over-a-restore.md) (fixed): it now refuses, and new nodes that their seeds reject take no writes.
 - [An export lacked a value that was renamed onto another key](bug-export-misses-a-rename.md) (fixed): its second pass now takes changed values too.
+- [A replaced twin's trace passed for a line](bug-trace-passes-for-a-line.md) (fixed): a store now ends it.
 - [A move could leave a line in neither cart](bug-move-leaves-a-line-in-neither-cart.md) (fixed, but for one case): a line now leaves its cart only if the other has it.
 - [A memory snapshot can lose a saved write](bug-revert-loses-a-write.md) (fixed, unless the node's witness is put back too: then writes that look alike, which no bounded row can tell apart, can be lost, and an older removal can miss its item).
 - [After a revert, a saved decrement is undone where its units have moved](bug-moved-units-come-back.md) (fixed).

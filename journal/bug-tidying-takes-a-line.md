@@ -1,6 +1,6 @@
 # Tidying a guest's cart took the shopper's line
 
-*2027-01-09. Status: fixed, but for the start of a cut. Found by independent testing by a model, of suspected losses.*
+*2027-01-09. Status: fixed, but for wrong clocks and two races. Found by independent testing by a model, of suspected losses.*
 
 ## How it showed
 
@@ -31,9 +31,18 @@ There is no margin, since the merge's time is taken two writes before its answer
 
 New quantities had dates too at first. That was wrong: a guest who set 2 mugs to 3 between two attempts at her login got 5 (`a_quantity_that_is_set_between_the_logins_on_two_sides_replaces_the_old`).
 
+## A date for every removal
+
+A removal on the large side had no date until its node found the owner late. So it still took a line from a login on the small side in a cut's first seconds: 4 of 6 real carts.
+
+Every other removal now saves its date too, in one lane for the whole cart. That costs 8 bytes where sixteen lanes would cost 130, and a deleted cart stays within its 40 (`a_deleted_cart_leaves_at_most_forty_bytes_with_its_date`: 38).
+Only a merge that was degraded or missed an owner heeds this date, since it cannot say which line went. Such a merge follows no removal once there is a later one of this kind.
+
 ## What remains
 
-A removal on the large side has no date until its node finds the owner late. So it can still take a line from a login on the small side, in a cut's first seconds.
+- A clock that is behind the merge's makes a later removal look earlier.
+- A merge's record is made before its last two writes. If a cut begins just then, the record does not say that it missed an owner.
+- A new quantity or a decrement beyond a cut counts as earlier.
 
 ## Cost
 
@@ -42,4 +51,5 @@ About 8 bytes for each lane in use, so at most some 130, for good, in the row an
 ## Tests
 
 `a_removal_with_w_1_before_the_merge_has_arrived_takes_nothing_from_the_shopper`, `a_removal_beyond_a_cut_is_followed_only_if_it_came_before_the_login` and
-`a_removal_on_the_large_side_takes_nothing_from_an_earlier_login_on_the_small`. The expected failure is `a_removal_through_a_node_that_has_yet_to_notice_a_cut_takes_nothing_from_the_shopper`.
+`a_removal_on_the_large_side_takes_nothing_from_an_earlier_login_on_the_small`. The start of a cut has `a_removal_through_a_node_that_has_yet_to_notice_a_cut_takes_nothing_from_the_shopper`.
+The expected failure is `a_removal_after_the_login_takes_nothing_although_its_clock_is_behind`.

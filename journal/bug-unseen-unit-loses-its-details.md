@@ -1,6 +1,6 @@
 # A unit that a removal could not see loses its line's details
 
-*2027-01-09. Status: open. Found by a model's reading of the manual.*
+*2027-01-09. Status: fixed. Found by a model's reading of the manual.*
 
 ## How it showed
 
@@ -10,14 +10,27 @@ A mug is added with no details, beyond a split or in a race, while a checkout re
 
 A removal spares details only for the units that its own read finds.
 
-## Why it is open
+## Options
 
-We weighed three cures, and built none.
+We weighed three cures, and later built the first.
 
 - A replica could put the details back if a removal leaves it a unit. But a unit that was added after the removal may arrive first, and would get the old price. That needs the time of every removal, emptyings included.
 - Each add could save the details again. That is a read for every add, and a copy of up to 16 KiB.
 - Removed details could stay hidden until the horizon has passed. Every checked-out cart would then keep its name for the length of an outage.
 
+## Fix
+
+From level 12, every removal of details [saves its date](bug-tidying-takes-a-line.md#a-date-for-every-removal). If a merge of two copies leaves a line with no details, and one of them had both those and a unit from before that date,
+the store keeps the details under derived dots, with a reprieve for that unit (`Row::rescuing_details`). Repair spreads them. Details that a merge has moved, or that belong to an earlier cart, are not rescued.
+
+A unit that was added after the removal gets none, even if its side of a split still showed them. One server would answer the same. To rescue those too, we would have to know what the unit's issuer showed,
+and an issuer that lags would then bring a removed gift note back with no fault at all.
+
+## Cost
+
+The date takes 8 bytes for good. A read can show the unit without its details until it meets a copy that has rescued them. Clocks decide what came first, so one that is wrong can lose the details as before, or keep them for a unit that overtook their removal.
+
 ## Tests
 
-`a_unit_that_was_out_of_a_checkouts_reach_keeps_its_price` is expected to fail.
+`a_unit_that_was_out_of_a_checkouts_reach_keeps_its_price` was a test of bare rows, which have no times, and is now a story of the simulator.
+It failed without the fix, as did `a_unit_that_overtakes_a_removal_has_the_price_only_if_it_was_added_before`.

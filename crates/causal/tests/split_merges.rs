@@ -935,7 +935,23 @@ fn removing_the_last_line_beside_a_replaced_twin_takes_nothing_back() {
 }
 
 mod known_issues {
+    use cartwheel_causal::{Context, Plan};
+
     use super::*;
+
+    #[test]
+    #[should_panic = "the hat is lost at 1"]
+    fn a_removal_after_the_login_takes_nothing_although_its_clock_is_behind() {
+        for time in [200, 1] {
+            let mut world = World::with_guest(&[add("mug", 2), add("hat", 1)]);
+            world.logins = 100;
+            world.merge(0, ADA);
+            let (mut plan, seen) = (Plan::of([remove("hat")]), world.sides[1].shown());
+            plan.date = Some(Timestamp(time));
+            world.sides[1].store(&plan.delta(Some(&Context::of(&seen)), &Default::default()));
+            assert_eq!(quantities(&mut world)[1], 1, "the hat is lost at {time}");
+        }
+    }
 
     /// Every owner of the shopper's cart has answered the merge.
     #[test]
