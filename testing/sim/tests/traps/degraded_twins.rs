@@ -4,7 +4,7 @@ use cartwheel_checker::{Read, Request, Write};
 use cartwheel_sim::{Cluster, Kind, Shape, add, cart, millis, object, put, remove, seconds, set};
 
 use crate::known_issues::{A, B, C, shape};
-use crate::sharing::{add_once, adds, cluster_of, notice_the_cut, on_one_node};
+use crate::sharing::{add_once, adds, cluster_of, keyed, notice_the_cut, on_one_node};
 use crate::{neighbours, nine};
 
 fn of_owners(r: u8) -> Read {
@@ -40,7 +40,7 @@ fn a_degraded_read_between_two_cuts_counts_a_retry_once() {
 }
 
 #[test]
-fn a_degraded_read_counts_retries_once_among_more_receipts_than_it_can_fetch() {
+fn a_read_counts_retries_once_among_more_receipts_than_it_can_fetch_at_once() {
     const ADDS: u64 = 8300;
     let unwatched = Shape {
         watches_disks: false,
@@ -59,7 +59,7 @@ fn a_degraded_read_counts_retries_once_among_more_receipts_than_it_can_fetch() {
     cluster.run_for(seconds(30));
     for reader in [A, C] {
         let read = cluster.read_with(reader, &key, of_owners(3));
-        assert_eq!(cluster.says(read), format!("{ADDS} mug (degraded)"));
+        assert_eq!(cluster.says(read), format!("{ADDS} mug"));
     }
 }
 
@@ -150,4 +150,57 @@ fn a_stand_in_hands_over_no_attempt_of_a_hot_cart_without_its_receipt() {
         shown.starts_with("1 hat") && shown.contains("pen"),
         "{shown}"
     );
+}
+
+/// Each side has 8,300 adds that the other lacks, of which 8,200 are retries.
+#[test]
+fn reads_after_a_long_split_show_both_sides_writes_once() {
+    let unwatched = Shape {
+        watches_disks: false,
+        ..shape(1)
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(unwatched, 0));
+    cluster.isolate(&[C]);
+    for (here, there) in adds(8300).zip(adds(8400).skip(100)) {
+        cluster.begin(A, &key, here);
+        cluster.begin(C, &key, on_one_node(there));
+        cluster.run_for(millis(1));
+    }
+    cluster.run_for(seconds(10));
+    cluster.hold(|item| item.perhaps().carries_write() || item.answers_pull());
+    cluster.mend_all();
+    cluster.run_for(seconds(30));
+    cluster.crash(B);
+    let read = cluster.read_with(C, &key, of_owners(3));
+    assert_eq!(cluster.says(read), "8400 mug (degraded)");
+    assert_eq!(cluster.shows(A, &key), "8400 mug");
+}
+
+/// The nearest owner dies before it has given its receipts.
+#[test]
+fn a_degraded_read_has_every_write_of_the_owners_that_are_still_in_reach() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    let [reader, _] = neighbours(&cluster, a);
+    cluster.isolate(&[a]);
+    cluster.save(a, &crate::beside(&key, 0), on_one_node(add("pen", 1)));
+    notice_the_cut(&mut cluster, c, &key);
+    cluster.save(a, &key, on_one_node(add_once("mug")));
+    cluster.save(c, &key, keyed(2, add("hat", 1)));
+    cluster.hold(move |it| it.perhaps().may_bring_write() || it.is(Kind::AskForReceipts));
+    cluster.mend_all();
+    cluster.run_for(seconds(3));
+
+    let read = cluster.submit(reader, &key, Request::Read(of_owners(2)));
+    cluster.run_for(millis(100));
+    cluster.crash(a);
+    cluster.hold_if_any(|it| it.may_bring_write());
+    for item in cluster.take_held() {
+        if item.is(Kind::AskForReceipts) && item.to != a {
+            cluster.deliver(item);
+        }
+    }
+    cluster.wait(read);
+    let shown = cluster.says(read);
+    assert!(shown.starts_with("1 hat"), "{shown}");
 }

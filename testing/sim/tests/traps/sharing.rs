@@ -383,7 +383,7 @@ fn a_read_that_cannot_share_a_record_is_degraded_and_a_strict_one_waits() {
     cluster.finish();
 }
 
-/// Each side has more receipts that the other lacks than can go with its row, or than a read can compare.
+/// Each side has more receipts that the other lacks than can go with its row.
 #[test]
 fn a_row_with_very_many_receipts_waits_for_them() {
     const ADDS: u64 = 8300;
@@ -403,7 +403,6 @@ fn a_row_with_very_many_receipts_waits_for_them() {
     cluster.mend_all();
     cluster.run_for(seconds(30));
     assert_eq!(cluster.stored(A, &key).quantity(b"mug"), ADDS);
-    assert_eq!(read_strictly(&mut cluster, A, &key, 3), "refused");
 
     cluster.release();
     let counts_twice = |it: &Cluster| it.stored(A, &key).quantity(b"mug") > ADDS;

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::idempotency::MAX_IN_CONTEXT;
 
-/// A read that would have to fetch more than this is degraded.
+/// A read fetches and compares so many at a time.
 pub(in crate::serve) const MAX_FETCHED: u64 = 8192;
 /// It fetches no more than this of those that it can do without. That covers the writes in flight on a hot cart.
 const FEW: u64 = 256;
@@ -72,14 +72,13 @@ impl Differences {
         }
     }
 
-    pub fn are_too_many(&self) -> bool {
+    pub fn take_several_pages(&self) -> bool {
         self.extra.count() > MAX_FETCHED
     }
 
-    /// The values to fetch. A read that is to share its row needs all that go with that.
+    /// The values to fetch beside the [`extra`](Self::extra) ones. A read that is to share its row needs all that go with that.
     pub fn wanted(&self, shares_row: bool) -> Dots {
         let limits = [
-            (&self.extra, MAX_FETCHED),
             (&self.rivals, FEW),
             (&self.lacked, if shares_row { MAX_FETCHED } else { FEW }),
         ];

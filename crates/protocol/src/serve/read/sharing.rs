@@ -2,7 +2,8 @@
 //!
 //! 1. It **fetches** the values of the [receipts](super::receipts) that it needs, unless they came with the answers.
 //! 2. If each copy has receipts that another lacks, there may be twins that no replica knows of. The read finds those itself
-//!    if it has both sides' values. Otherwise it has a replica with the many **compare** them with the few.
+//!    if it has both sides' values. Otherwise it has a replica with the many **compare** them with the few. After a long split
+//!    even those are many, and it takes these two steps for one **page** of them at a time.
 //! 3. It **shares** with the owners:
 //!    - the receipts, if it is to show more writes from one disk than its context can name;
 //!    - the row, if fewer than W replicas have shown some dead dots, and fewer than W some others. They may be the halves of
@@ -13,14 +14,14 @@
 //! confirms later is behind them.
 //!
 //! A read that cannot finish all this is degraded. A degraded read takes the first two steps, among the replicas that have answered it.
-//! If it cannot finish those either, it **leaves out** the copies that it has not compared, since each copy is right by itself.
+//! One that then does not reply is **mute**. Its copy is **left out** unless it has been compared, since each copy is right by itself.
 
 use bytes::Bytes;
 use cartwheel_causal::{Dots, Row};
 use cartwheel_ring::{NodeId, Space};
 use smallvec::SmallVec;
 
-use super::receipts::{Compared, Differences, Held};
+use super::receipts::{Compared, Differences, Held, MAX_FETCHED};
 use super::{Answered, Reading};
 use crate::idempotency::{self, MAX_IN_CONTEXT, Receipt, Receipts};
 use crate::readiness::Readiness;
@@ -34,10 +35,15 @@ use crate::timing::read::{
 use crate::timing::serve::ASK_AGAIN_AFTER;
 use crate::{Found, Refusal, Time};
 
+/// Beyond so many values, a read forgets each page once it is compared.
+const MOST_KEPT: usize = 8 * MAX_FETCHED as usize;
+
 /// One request, to several nodes, of which some number must do as it asks.
 #[derive(Clone)]
 pub(super) struct Round {
     stage: Stage,
+    /// Tells its replies from those of the read's other rounds.
+    tag: u16,
     request: ToReplica,
     /// Of the request or its reply, whichever is larger.
     bytes: usize,
@@ -85,6 +91,9 @@ pub(super) struct Sharing {
     aliases: Row,
     /// Those that a replica was given to compare, and all that it then had.
     compared: Option<Box<[Dots; 2]>>,
+    rounds: u8,
+    /// Each with the stage in which it did not reply.
+    mute: Vec<(NodeId, Stage)>,
 }
 
 impl Sharing {
@@ -108,6 +117,47 @@ impl Sharing {
             at_hand: self.receipts.dots(),
             by_replica: self.compared.as_deref(),
         }
+    }
+
+    fn is_mute(&self, node: NodeId) -> bool {
+        self.mute.iter().any(|(it, _)| *it == node)
+    }
+
+    /// For a degraded read, which goes on among the other replicas.
+    fn give_up_on(&mut self, round: &Round) {
+        (self.mute).extend(round.awaited.iter().map(|it| (it.node, round.stage)));
+        if round.stage == Stage::Comparing {
+            (self.stage, self.compared) = (Stage::Polling, None);
+        }
+    }
+
+    /// The next of the receipts that are to be compared, of those that can be had.
+    fn page(&self, shown: &[Shown], Differences { extra, rivals, .. }: &Differences) -> Dots {
+        if extra.is_empty() {
+            return Dots::default();
+        }
+        let at_hand = self.receipts.dots();
+        let rest = match self.compared.as_deref() {
+            _ if at_hand.includes(rivals) => extra.without(&at_hand),
+            Some([given, had]) if had.includes(rivals) => extra.without(given),
+            _ => extra.clone(),
+        };
+        let sources = shown.iter().filter(|it| !self.is_mute(it.node));
+        let available = sources.fold(at_hand, |all, it| all.or(it.row.receipts()));
+        rest.and(&available).lowest(MAX_FETCHED)
+    }
+
+    fn note_compared(&mut self, given: Dots, had: Dots) {
+        if self.receipts.values().len() > MOST_KEPT {
+            let kept = self.receipts.dots().without(&given);
+            self.receipts = self.receipts.only(&kept);
+        }
+        self.compared = Some(Box::new(match self.compared.take().as_deref() {
+            Some([earlier, had_then]) if self.rivals.iter().all(|it| had_then.includes(it)) => {
+                [earlier.or(&given), had_then.or(&given).and(&had)]
+            }
+            _ => [given, had],
+        }));
     }
 
     pub fn take_receipts(&mut self, page: &mut Page) {
@@ -195,7 +245,13 @@ impl Reading {
         self.sharing.is_degraded = true;
         let round = match self.sharing.round.take() {
             Some(round) if self.is_worth_waiting_for(turn, &round) => Some(round),
-            _ => self.next_round(turn).unwrap_or(None),
+            round => {
+                if let Some(round) = round.filter(|it| it.needed > 0) {
+                    round.end(turn.peers, self.poll.waiter());
+                    self.sharing.give_up_on(&round);
+                }
+                self.next_round(turn).unwrap_or(None)
+            }
         };
         let Some(mut round) = round else {
             return Some(Ok(self.finish(turn, true)));
@@ -250,17 +306,28 @@ impl Reading {
         let differences = Differences::between(&held, may_be_cut_off);
         let is_in_part =
             !self.sharing.is_degraded && !self.is_resumed && self.is_in_part(turn, &merged, &shown);
+        let page = self.sharing.page(&shown, &differences);
         let (mut stage, mut round) = (self.sharing.stage, None);
         while round.is_none() {
             (stage, round) = match stage {
-                Stage::Polling if differences.are_too_many() && !self.sharing.is_degraded => {
+                // A write waits behind it, and replaces what any copy has.
+                Stage::Polling if differences.take_several_pages() && self.read.or_any_copy => {
                     return Err(Uncompared);
                 }
                 Stage::Polling => {
-                    let wanted = differences.wanted(is_in_part);
+                    let others = differences.wanted(is_in_part).without(&page);
+                    // Those would take the room of the page's own in a reply.
+                    let wanted = page.or(&others.without(&differences.extra));
                     (Stage::Fetching, self.fetch(turn, &shown, &wanted))
                 }
-                Stage::Fetching => (Stage::Comparing, self.compare(turn, &shown, &differences)?),
+                Stage::Fetching => match self.fetch(turn, &shown, &page) {
+                    Some(round) => (Stage::Fetching, Some(round)),
+                    None => (
+                        Stage::Comparing,
+                        self.compare(turn, &shown, &differences, &page),
+                    ),
+                },
+                Stage::Comparing if !page.is_empty() => (Stage::Fetching, None),
                 Stage::Comparing if !self.sharing.is_degraded => {
                     let round = self.share(turn, &merged, &shown, &differences, is_in_part);
                     turn.counters.reads_shared += u64::from(round.is_some());
@@ -272,7 +339,15 @@ impl Reading {
         let sharing = &mut self.sharing;
         (sharing.stage, sharing.exposed) = (stage, sharing.exposed.or(&differences.lone));
         sharing.rivals = (stage == Stage::Comparing).then(|| differences.rivals.into());
-        Ok(round.map(|round| Box::new(Round { stage, ..round })))
+        sharing.rounds = sharing.rounds.wrapping_add(1);
+        let tag = u16::MAX - u16::from(sharing.rounds);
+        Ok(round.map(|round| {
+            Box::new(Round {
+                stage,
+                tag,
+                ..round
+            })
+        }))
     }
 
     /// Asks as few replicas as will do, the nearest first.
@@ -280,6 +355,7 @@ impl Reading {
         let wanted =
             Some(wanted.without(&self.sharing.receipts.dots())).filter(|it| !it.is_empty())?;
         let mut sources = SmallVec::<[_; 3]>::from_iter(shown);
+        sources.retain(|it| !self.sharing.is_mute(it.node));
         sources.sort_by_key(|it| (it.node != turn.me, turn.peers.distance(it.node)));
         let mut rest = wanted.clone();
         sources.retain(|it| {
@@ -290,7 +366,7 @@ impl Reading {
         let bytes = wanted.count() as usize * idempotency::RECEIPT_BYTES;
         let request = ToReplica::Receipts(self.read.key.clone(), wanted);
         let nodes = sources.iter().map(|it| it.node);
-        Some(Round::new(turn, request, bytes, nodes, sources.len()))
+        (!sources.is_empty()).then(|| Round::new(turn, request, bytes, nodes, sources.len()))
     }
 
     fn compare(
@@ -298,15 +374,12 @@ impl Reading {
         turn: &Turn,
         shown: &[Shown],
         differences: &Differences,
-    ) -> Result<Option<Round>, Uncompared> {
-        let at_hand = self.sharing.receipts.dots();
-        if !at_hand.includes(&differences.extra) && !self.sharing.is_degraded {
-            return Err(Uncompared);
+        page: &Dots,
+    ) -> Option<Round> {
+        if page.is_empty() {
+            return None;
         }
-        if at_hand.includes(&differences.rivals) {
-            return Ok(None);
-        }
-        let extra = self.sharing.receipts.only(&differences.extra);
+        let extra = self.sharing.receipts.only(page);
         let parcel = Parcel::of_receipts(self.read.key.clone(), extra);
         let (bytes, request) = (
             parcel.bytes(),
@@ -321,7 +394,7 @@ impl Reading {
         let nodes = [fullest].into_iter().chain(others);
         let mut round = Round::new(turn, request.clone(), bytes, nodes, 1);
         round.awaited[0].shorter = Some((request, bytes));
-        Ok(Some(round))
+        Some(round)
     }
 
     /// Whether fewer than W replicas have shown some dead dots, and fewer than W some others.
@@ -419,22 +492,28 @@ impl Reading {
     }
 
     fn shown(&self) -> SmallVec<[Shown; 3]> {
-        let shown = self.answered.iter().filter_map(|asked| {
-            let page = &self.copies[asked.copy.or(asked.hints)?];
-            Some(Shown {
-                node: asked.node,
-                votes: self.poll.readiness(asked.node) == Readiness::Quorum
-                    && self.poll.owners.contains(&asked.node),
-                is_hint: asked.copy.is_none(),
-                is_everywhere: page.is_everywhere,
-                row: Row::decode(&page.row).ok()?,
-            })
-        });
+        let can_compare =
+            |it: &&Answered| !self.sharing.mute.contains(&(it.node, Stage::Comparing));
+        let shown = self
+            .answered
+            .iter()
+            .filter(can_compare)
+            .filter_map(|asked| {
+                let page = &self.copies[asked.copy.or(asked.hints)?];
+                Some(Shown {
+                    node: asked.node,
+                    votes: self.poll.readiness(asked.node) == Readiness::Quorum
+                        && self.poll.owners.contains(&asked.node),
+                    is_hint: asked.copy.is_none(),
+                    is_everywhere: page.is_everywhere,
+                    row: Row::decode(&page.row).ok()?,
+                })
+            });
         shown.collect()
     }
 
-    /// Takes out of a degraded read each copy that may have a twin, which it has not found, of a write in a nearer one. Says
-    /// whether there was any.
+    /// Takes out of a degraded read each copy that may have a twin, which it has not found, of a write in a nearer one, or in one
+    /// that is not mute. Says whether there was any.
     pub(super) fn leave_out_uncompared(&mut self) -> bool {
         let has_receipts = (self.merged.as_ref()).is_some_and(|it| !it.receipts().is_empty());
         if self.copies.len() < 2 || !has_receipts {
@@ -443,17 +522,31 @@ impl Reading {
         let mut places = Vec::from_iter(0..self.copies.len());
         places.sort_by_key(|place| {
             let answer = self.answered.iter().position(|it| it.copy == Some(*place));
-            answer.unwrap_or(usize::MAX)
+            let mut senders = (self.answered.iter()).filter(|it| it.copy == Some(*place));
+            (
+                senders.all(|it| self.sharing.is_mute(it.node)),
+                answer.unwrap_or(usize::MAX),
+            )
         });
         let compared = self.sharing.compared();
-        let (mut kept, mut has_left_out) = (Row::default(), false);
-        for place in places {
-            let row = Row::decode(&self.copies[place].row).unwrap_or_default();
-            if compared.finds_all_twins(kept.receipts(), row.receipts()) {
-                kept = kept.merge(&row);
-                continue;
-            }
-            (self.copies[place], has_left_out) = (Page::default(), true);
+        let with_row = |it: usize| (it, Row::decode(&self.copies[it].row).unwrap_or_default());
+        let (mut kept, mut rest) = (
+            Row::default(),
+            Vec::from_iter(places.into_iter().map(with_row)),
+        );
+        // Two copies may have been compared only with a third, which comes after them.
+        for _ in 0..2 {
+            rest.retain(|(_, row)| {
+                let is_compared = compared.finds_all_twins(kept.receipts(), row.receipts());
+                if is_compared {
+                    kept = kept.merge(row);
+                }
+                !is_compared
+            });
+        }
+        let has_left_out = !rest.is_empty();
+        for (place, row) in rest {
+            self.copies[place] = Page::default();
             for it in &mut self.answered {
                 it.copy.take_if(|it| *it == place);
                 it.hints.take_if(|it| *it == place);
@@ -479,7 +572,7 @@ impl Reading {
         tag: u16,
         reply: serve::Reply,
     ) {
-        let Some(round) = self.sharing.round.as_mut().filter(|it| it.tag() == tag) else {
+        let Some(round) = self.sharing.round.as_mut().filter(|it| it.tag == tag) else {
             return;
         };
         match reply {
@@ -496,12 +589,15 @@ impl Reading {
                     && let (Stage::Comparing, ToReplica::Share { parcel, .. }) =
                         (round.stage, &round.request)
                 {
-                    self.sharing.compared = Some([parcel.receipts.dots(), receipts].into());
+                    let given = parcel.receipts.dots();
+                    self.sharing.note_compared(given, receipts);
                 }
                 self.sharing.aliases = self.sharing.aliases.merge(&aliases);
             }
             serve::Reply::Receipts(receipts) => {
-                round.replied(turn.now, from, true);
+                // One that has lost what it showed would be asked for ever.
+                let is_of_use = matches!(&round.request, ToReplica::Receipts(_, it) if it.meets(&receipts.dots()));
+                round.replied(turn.now, from, is_of_use);
                 self.sharing.receipts.add(receipts);
             }
             _ => _ = round.replied(turn.now, from, false),
@@ -509,8 +605,8 @@ impl Reading {
     }
 
     pub(super) fn end_sharing(&self, peers: &mut Peers) {
-        for awaited in self.sharing.round.iter().flat_map(|it| &it.awaited) {
-            peers.stop_waiting(awaited.node, self.poll.waiter());
+        if let Some(round) = &self.sharing.round {
+            round.end(peers, self.poll.waiter());
         }
     }
 }
@@ -537,6 +633,7 @@ impl Round {
         });
         Self {
             stage: Stage::default(),
+            tag: 0,
             request,
             bytes,
             began: turn.now,
@@ -545,9 +642,10 @@ impl Round {
         }
     }
 
-    /// Tells its replies from those of the read's other rounds.
-    fn tag(&self) -> u16 {
-        u16::MAX - self.stage as u16
+    fn end(&self, peers: &mut Peers, waiter: Waiter) {
+        for awaited in &self.awaited {
+            peers.stop_waiting(awaited.node, waiter);
+        }
     }
 
     /// Says whether the reply counts.
@@ -570,7 +668,7 @@ impl Round {
     fn send_due(&mut self, peers: &mut Peers, waiter: Waiter, now: Time) {
         let tag = Tag {
             id: waiter.id,
-            round: self.tag(),
+            round: self.tag,
         };
         for it in &mut self.awaited {
             // It may have lost what it showed.
