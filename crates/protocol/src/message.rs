@@ -125,7 +125,7 @@ message_kinds! {
         Body::Serve(Item::HandOver(..)) => HandOver: "hand over",
         Body::Serve(Item::HandedOver(_)) => HandedOver: "handed over",
         Body::Serve(Item::Reply(_, Reply::Again(_) | Reply::NotTheKeeper | Reply::Moved(_) | Reply::Copy(CopyNews::Moved(_)))) => Again: "again",
-        Body::Serve(Item::Request(_, Request::Sift { .. })) => Sift: "sift",
+        Body::Serve(Item::Request(_, Request::Sift { .. }) | Item::Ended(..)) => Sift: "sift",
         Body::Serve(Item::Reply(_, Reply::Sifted(_))) => Sifted: "sifted",
         Body::Serve(Item::Free(..)) => Free: "free",
         Body::Serve(Item::Freed(_)) => Freed: "freed",

@@ -20,12 +20,12 @@ use super::readers::{Asker, ReadConvoys, Readers};
 use crate::local::Local;
 use crate::message::Id;
 use crate::report::reported_part;
-use crate::serve::{Peers, Request, Standing, Tag};
+use crate::serve::{Item, Peers, Reading, Request, Standing, Tag};
 use crate::timing::serve::TURNS_PATIENCE;
 use crate::timing::write::{
     ANSWER_WITHIN, CLIENTS_PATIENCE, LATE_RECOUNT, LATE_RECOUNT_UNTIL_AGE, RECOUNT_UNTIL_AGE,
 };
-use crate::{Map, Read, Reply, Saved, Ticket, Time, tally};
+use crate::{Level, Map, Read, Reply, Saved, Ticket, Time, tally};
 
 /// The adds of one convoy.
 pub(super) struct Recount {
@@ -45,6 +45,12 @@ pub(super) struct Recount {
     pub in_turn: u64,
 }
 
+/// What a [`Recount`] needs of an add's first round, if it has gone round again.
+pub(super) struct Doubt {
+    pub turn: Option<(NodeId, Id)>,
+    pub objections: Row,
+}
+
 /// For adds that have just been saved, and whose first client has waited `since` then. If they are late already, it would gain
 /// little to leave their quantities unknown. And nothing at all, once an impatient client has sent them again.
 pub(super) fn deadline(since: Time, now: Time, owners_round_trip: Duration) -> Time {
@@ -61,6 +67,26 @@ pub(super) fn round_trip(peers: &Peers, owners: &[NodeId], r: usize) -> Duration
     let mut trips = Vec::from_iter(in_reach.map(|it| peers.round_trip(*it)));
     trips.sort_unstable();
     trips.get(r - 1).copied().unwrap_or_default()
+}
+
+/// Call as an edit is sent to its home, which must not sift out the removals that it only repeats.
+pub(super) fn tell_of_endings(local: &mut Local, reading: &Reading) {
+    if local.settings.level < Level::V12 {
+        return;
+    }
+    let key = &reading.read.key;
+    for owner in local
+        .view
+        .ring()
+        .owners_in(local.dc, local.partition_of(key))
+    {
+        let ended = reading.ended_beyond(owner);
+        if !ended.is_empty() && local.peers.link(owner) != Standing::Silent {
+            local
+                .peers
+                .send(owner, Item::Ended(key.clone(), ended.into()));
+        }
+    }
 }
 
 #[derive(Default)]

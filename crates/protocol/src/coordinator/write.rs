@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::convoy::Convoy;
 use super::readers::Readers;
-use super::recount::{self, Recount};
+use super::recount::{self, Doubt, Recount};
 use super::size_check::{self, Doubted, SizeCheck};
 use super::writers::{self, Destination, Writer};
 use super::{Desk, Progress, Unwanted};
@@ -167,6 +167,9 @@ impl Writing {
 
             (self.errand).number(&mut local.turn(), &mut desk.wake, only, bytes, ask);
         } else {
+            if let Some((_, basis)) = riders[0].turn.as_ref().filter(|_| self.save.is_none()) {
+                recount::tell_of_endings(local, &basis.0.reading);
+            }
             let (save, bytes) = self.save.get_or_insert_with(|| {
                 let delta = writers::pack(&route.key, riders);
                 let (bytes, reported) = (delta.bytes(), writers::fields_to_report(riders));
@@ -423,6 +426,11 @@ impl Writing {
                 .errand
                 .has_had_turn(&local.turn(), home, has_reported(home));
         let now = writers::instant(local);
+        let doubt = || Doubt {
+            turn: turn.map(|add| (home, add)),
+            objections: findings.objections.clone(),
+        };
+        let mut recounts = Vec::new();
         let (mut again, mut adds, mut in_turn) = (SmallVec::new(), Vec::new(), 0);
         for mut writer in convoy.riders.drain(..).rev() {
             let told = reports.pop();
@@ -430,28 +438,42 @@ impl Writing {
             writer.doubt_dead(&findings.not_dead);
             if writer.amend(&findings, now, degraded) {
                 local.counters.writes_amended += 1;
-                writer.first_report = told.clone().filter(|_| !is_in_doubt);
+                writer.first_report = told.clone();
+                writer.first_doubt = (is_in_doubt && told.is_some()).then(|| doubt().into());
                 again.push(writer);
                 continue;
             }
             let (ticket, wants_report) = (writer.ticket, writer.report);
             let has_kept_turn = has_had_turn && (turn.is_some() || !wants_report);
             local.counters.turns_lost += u64::from(writer.takes_turn && !has_kept_turn);
-            in_turn += u64::from(writer.takes_turn && has_kept_turn);
+            let kept_turns = u64::from(writer.takes_turn && has_kept_turn);
+            let (was_told, first_doubt) =
+                (writer.first_report.is_some(), writer.first_doubt.take());
             let saved = writer.saved(told.as_ref(), degraded, has_usual_w, laggards.clone());
             local.counters.writes += 1;
             local.counters.renewals_without_reads += u64::from(saved.renewed.is_some());
             local.counters.degraded_writes += u64::from(saved.degraded);
-            if is_in_doubt && wants_report {
+            if let Some(doubt) = first_doubt.filter(|_| wants_report) {
+                recounts.push((
+                    *doubt,
+                    saved.known.clone(),
+                    vec![(ticket, saved)],
+                    kept_turns,
+                ));
+            } else if is_in_doubt && wants_report && !was_told {
+                in_turn += kept_turns;
                 adds.push((ticket, saved));
             } else {
                 local.reply(ticket, Reply::Saved(saved));
             }
         }
         if !adds.is_empty() {
+            recounts.push((doubt(), known, adds, in_turn));
+        }
+        for (Doubt { turn, objections }, known, adds, in_turn) in recounts {
             let round_trip = recount::round_trip(&local.peers, &owners, local.settings.r);
             desk.recounts.arriving.push(Recount {
-                objections: findings.objections,
+                objections,
                 key: convoy.route.key.clone(),
                 known: adds
                     .iter()
@@ -459,8 +481,8 @@ impl Writing {
                         known.merge(&add.delta).into()
                     }),
                 adds,
-                fields,
-                turn: turn.map(|add| (home, add)),
+                fields: fields.clone(),
+                turn,
                 in_turn,
                 until: recount::deadline(convoy.since, local.now, round_trip),
             });

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use super::basis::{Basis, InTurn};
 use super::convoy::Convoys;
 use super::looking::Waiting;
+use super::recount::Doubt;
 use super::size_check::SizeCheck;
 use super::stamping::{Instant, Stamping};
 use crate::idempotency::{self, KeyedRequest, Receipt, Receipts};
@@ -70,6 +71,8 @@ pub(super) struct Writer {
     was_degraded: bool,
     /// What was reported in that round. A later report would have the adds that have had their turns since.
     pub first_report: Option<Arc<Row>>,
+    /// If that report needs a recount.
+    pub first_doubt: Option<Box<Doubt>>,
     stamping: Stamping,
     /// The home that has saved it once already, and so knows which nodes are prompt.
     pub saved_by: Option<NodeId>,
@@ -215,6 +218,7 @@ impl Writer {
             issuers_dead: None,
             was_degraded: false,
             first_report: None,
+            first_doubt: None,
             receipt: None,
             stamping,
             saved_by: None,

@@ -87,6 +87,8 @@ pub(crate) enum Item {
     HandedOver(HandedOver),
     /// "My cluster file has these, which are not the defaults."
     Quorums(super::peers::Quorums),
+    /// "These dots had ended before the edit that follows, which may only repeat that."
+    Ended(Key, Box<Row>),
 }
 
 /// The sender gives no more turns in a partition, and the writes that it gave any are saved.

@@ -102,6 +102,7 @@ impl Serve {
             Item::Request(tag, Request::SaveInTurn(save)) => {
                 self.admit_as_keeper(turn, (from, tag), Step::Save(save))
             }
+            Item::Ended(key, dots) => self.saving.note_ended(turn, &key, &dots),
             Item::Pass(key, job) => self.turns.pass(from, key, job),
             Item::HandOver(partition, changed) => {
                 (self.handing).ask(turn, &mut self.turns, from, partition, changed)

@@ -760,3 +760,58 @@ fn commands_take_turns_at_a_home_whose_disk_is_slow_to_sync() {
     shop.send(2, &[Get(0), Delete]);
     shop.assert_one_redis();
 }
+
+/// Only the stand-ins have the first `DEL`. The second repeats it, while the add reads its line.
+#[test]
+fn an_add_is_not_told_of_removed_units_whose_removal_a_later_edit_repeats() {
+    // An add to a cart that has been emptied goes round again.
+    for (pause, is_emptied) in (0..8).flat_map(|it| [(10 * it, false), (10 * it, true)]) {
+        let mut shop = Shop::of(Shape {
+            audit: false,
+            partitions: 1,
+            ..Shape::default()
+        });
+        shop.send(0, &[Set(0, 100)]);
+        shop.run_for(seconds(1));
+        let (stand_in, key) = (shop.entries[1], shop.key.clone());
+        let read = Request::Read(Read::of(key.clone()));
+        let Some(Reply::Found(found)) = shop.cluster.ask_unrecorded(stand_in, read) else {
+            panic!("the read failed");
+        };
+        if !is_emptied {
+            shop.click(stand_in);
+            shop.run_for(seconds(1));
+        }
+        shop.cluster.isolate(&shop.entries.clone());
+        let away = shop.cluster.isolate(&shop.entries[..1]);
+        let clear = Write {
+            context: Some(found.context()),
+            ..Write::of(key, Edit::Cart(vec![cartwheel_causal::Change::Clear]))
+        };
+        crate::sharing::notice_the_cut(&mut shop.cluster, stand_in, &shop.key);
+        let reply = shop.cluster.ask_unrecorded(stand_in, Request::Write(clear));
+        assert!(matches!(reply, Some(Reply::Saved(_))));
+
+        shop.cluster
+            .hold(|it| it.is_background() && it.carries_rows());
+        shop.cluster.run_for(seconds(3));
+        away.into_iter().for_each(|cut| shop.cluster.mend(cut));
+        shop.run_for(seconds(10));
+
+        shop.slow_down(1, 10);
+        shop.send(1, &[Add(0)]);
+        shop.run_for(millis(pause));
+        shop.send(2, &[Delete]);
+        shop.wait();
+        shop.send(0, &[Length]);
+        shop.wait();
+        let reply = |call: usize| shop.calls[call].ended.as_ref().unwrap().1[0].trim_end();
+        let came_first = reply(3) == ":0";
+        let sum = if came_first && !is_emptied {
+            ":2"
+        } else {
+            ":1"
+        };
+        assert_eq!(reply(1), sum, "after {pause} ms");
+    }
+}

@@ -193,6 +193,11 @@ impl Saving {
         }
     }
 
+    /// These dots have ended on some other copy.
+    pub fn note_ended(&mut self, turn: &mut Turn, key: &Key, dots: &Row) {
+        self.shared.sequels.note_ended(turn, key, dots);
+    }
+
     /// `copy`, without the writes that have had their turns here from `add` on.
     pub fn sift(&self, key: &Key, add: Id, copy: &Row) -> Option<Row> {
         Some(self.shared.sequels.sift(key, add, copy)?.row)

@@ -37,7 +37,8 @@ struct Latest {
 }
 
 struct Write {
-    id: Id,
+    /// `None` for the news that dots have ended elsewhere. No sift undoes that, whoever repeats it.
+    id: Option<Id>,
     key: Key,
     came: Time,
     /// The number of the key's write before it.
@@ -65,6 +66,14 @@ impl Write {
 impl Sequels {
     /// To be told of each delta as it has its turn, before it is merged.
     pub fn note(&mut self, turn: &mut Turn, id: Id, key: &Key, delta: &Row, is_add: bool) {
+        self.push(turn, Some(id), key, delta, is_add);
+    }
+
+    pub fn note_ended(&mut self, turn: &mut Turn, key: &Key, dots: &Row) {
+        self.push(turn, None, key, &dots.ended(), false);
+    }
+
+    fn push(&mut self, turn: &mut Turn, id: Option<Id>, key: &Key, delta: &Row, is_add: bool) {
         let latest = self.latest.get(key).copied();
         let number = self.forgotten + self.writes.len();
         let Some(add) = is_add.then_some(number).or(latest.map(|it| it.add)) else {
@@ -111,17 +120,21 @@ impl Sequels {
         let numbered = |number: usize| self.writes.get(number.checked_sub(self.forgotten)?);
         let last = numbered(self.latest.get(key)?.write);
         let is_in_copy = |span: &&Span| copy.has_seen_any(**span);
-        let (mut made, mut ended) = (Vec::new(), Vec::new());
+        let (mut made, mut ended, mut elsewhere) = (Vec::new(), Vec::new(), Vec::new());
         let add = std::iter::successors(last, |it| numbered(it.previous?))
             .take(MOST_LATER_WRITES)
             .inspect(|write| {
                 made.extend(write.made.iter().filter(is_in_copy));
-                ended.extend(write.ended.iter().filter(is_in_copy));
+                match write.id {
+                    Some(_) => ended.extend(write.ended.iter().filter(is_in_copy)),
+                    None => elsewhere.extend(&write.ended),
+                }
             })
-            .find(|write| write.id == add)?;
+            .find(|write| write.id == Some(add))?;
 
         let (made, all_ended) = (Row::killing(made), copy.ended());
-        let undone = all_ended.without(&all_ended.without(&Row::killing(ended)));
+        let ended = Row::killing(ended).without(&Row::killing(elsewhere));
+        let undone = all_ended.without(&all_ended.without(&ended));
         // What another home's write has ended stays so, even if it is the add itself.
         let row = copy.before(&made.without(&all_ended).merge(&undone));
         let had_endings = !undone.is_empty();

@@ -236,6 +236,20 @@ impl Reading {
             .collect()
     }
 
+    /// The dots that it has found ended, and `node` did not show so.
+    pub fn ended_beyond(&self, node: NodeId) -> Row {
+        let shown = self.answered.iter().find(|it| it.node == node);
+        let Some(place) = shown
+            .and_then(|it| it.copy)
+            .filter(|_| self.copies.len() > 1)
+        else {
+            return Row::default();
+        };
+        let ended = |page: &Page| Row::decode(&page.row).unwrap_or_default().ended();
+        let all = Row::merge_all(&mut Vec::from_iter(self.copies.iter().map(ended)));
+        all.without(&ended(&self.copies[place]))
+    }
+
     /// To be called when the read ends.
     pub fn end(&self, peers: &mut Peers) {
         self.poll.end(peers);
