@@ -142,6 +142,7 @@ impl Client {
     pub fn ensure_may_write(&self, read: &Row, changes: &[Change]) -> Result<(), Failure> {
         let only_adds = |change: &Change| match change {
             Change::Add { .. } | Change::Stamp(_) => true,
+            Change::Remove { field } => **field == *cartwheel_causal::EVERY_MEMBER,
             Change::Set { field, .. } => {
                 makes_a_key(field) && **field != *fields::STRING && !read.has_line(field)
             }

@@ -4,6 +4,7 @@
 //! below 0xF5             an item, under its own name
 //! 0xF5 name              an item whose name begins with 0xF5 or more
 //! 0xF6 value             never live: it stands for the elements of a list that have this value
+//! 0xF7                   never live: it stands for all elements and members
 //! 0xF7 hash:20 place     what has been added to the score of the member whose field has this hash
 //! 0xF8 place             what has been added to the string
 //! 0xF9 position          an element of a list
@@ -30,6 +31,8 @@ pub const SCORED_MEMBERS: u8 = 0xFB;
 /// With two more bytes it is still short enough for a context to know it by name.
 const MEMBER_HASH_BYTES: usize = 20;
 
+/// The field whose removal repeats all earlier removals from a list, a set or a sorted set.
+pub const EVERY_MEMBER: &[u8] = &[SCORE_INCREMENTS];
 /// The reserved field that holds the value of a Redis string.
 pub const STRING_FIELD: &[u8] = &[0xFF];
 /// The reserved field that holds a cart's deadlines. All fields after the string's are expiry's.
@@ -123,6 +126,14 @@ pub fn elements_equal_to(value: &[u8]) -> Field {
 }
 
 impl Label<'_> {
+    /// Whether a burial in [`EVERY_MEMBER`] covers it.
+    pub(crate) fn is_of_a_member(self) -> bool {
+        matches!(
+            self.field,
+            [SCORE_INCREMENTS | ELEMENTS | MEMBERS | SCORED_MEMBERS, ..]
+        )
+    }
+
     /// The start of the hash of the field that this is a part of. A write cannot name the parts that it has only seen dead, so
     /// a burial in the whole covers them.
     pub(crate) fn hash_of_whole(self) -> Option<[u8; 4]> {
@@ -153,6 +164,19 @@ impl Row {
             KeyType::Set => has_any(MEMBERS),
             KeyType::SortedSet => has_any(SCORED_MEMBERS),
         }
+    }
+
+    /// A live field of each type but the hash that the row holds.
+    pub fn fields_of_other_types(&self) -> impl Iterator<Item = &[u8]> {
+        let firsts: &[u8] = match self.last_field().is_none_or(is_item) {
+            true => &[],
+            false => &[STRING_INCREMENTS, ELEMENTS, MEMBERS, SCORED_MEMBERS],
+        };
+        let string = (!firsts.is_empty() && self.has_line(STRING_FIELD)).then_some(STRING_FIELD);
+        (firsts
+            .iter()
+            .filter_map(|it| self.fields_under(&[*it]).next()))
+        .chain(string)
     }
 
     /// The fields that begin with `prefix` and have a line, in order. Unlike [`Self::lines_under`], it does not walk the row.

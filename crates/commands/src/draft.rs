@@ -437,13 +437,14 @@ impl<'a> Draft<'a> {
 
     /// Makes the change of an `HINCRBY`, which leaves `result` in the field.
     fn increment(&mut self, field: &Field, change: Change, result: i64, reply: &mut Reply) {
+        let was_a_hash = !self.refuses(KeyType::Hash);
         self.put(field, Some(result.to_string().into()));
         self.record(change);
         let enough = match self.only_adds {
             true => Footing::Voter,
             false => Footing::FitCopy,
         };
-        match self.footing >= enough {
+        match was_a_hash && self.footing >= enough {
             true => reply.integer(result),
             false => reply.value(None),
         };

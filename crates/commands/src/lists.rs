@@ -166,6 +166,7 @@ impl ListEdit {
                     }
                 };
                 key.remove_all(taken.iter().map(|it| it.0.into()).collect());
+                key.repeat_removals();
             }
             Self::Rotate { from, to } => {
                 let taken = from
@@ -214,6 +215,7 @@ impl ListEdit {
                 let mut positions = Vec::from_iter(key.fields_under(&[ELEMENTS]));
                 positions.drain(ranks(*first, *last, positions.len()));
                 key.remove_all(positions.into_iter().map(Field::from_slice).collect());
+                key.repeat_removals();
                 reply.status("OK");
             }
         }

@@ -88,6 +88,7 @@ impl SetEdit {
                     _ => reply.set(count).bulks(names),
                 };
                 key.remove_all(chosen.into_iter().map(Field::from_slice).collect());
+                key.repeat_removals();
             }
         }
     }

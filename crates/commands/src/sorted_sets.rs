@@ -329,6 +329,7 @@ impl SortedEdit {
             Self::RemoveRange(interval) => {
                 let members = fields_of(&interval.members(key, End::Left));
                 reply.integer(remove(key, members));
+                key.repeat_removals();
             }
             Self::Pop(end, pop) => {
                 let mut members = end.first(scored_members(key));
@@ -345,6 +346,7 @@ impl SortedEdit {
                 }
                 let members = fields_of(&members);
                 remove(key, members);
+                key.repeat_removals();
             }
         }
         Ok(())

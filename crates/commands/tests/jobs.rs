@@ -256,6 +256,16 @@ fn an_add_is_refused_for_text_only_if_that_is_surely_there() {
 }
 
 #[test]
+fn an_add_to_what_may_be_a_string_is_told_no_number() {
+    let mut key = Key::default();
+    let set = Step::SetStringIfAbsent(fields::stored_string(b"blue"));
+    key.run(job([set]).commands(), Footing::Quorum);
+    let replies = key.run(job([TTL, add("mug")]).commands(), Footing::Voter);
+    assert_eq!(replies[1], Ok("$-1".into()));
+    assert_eq!(key.row.quantity(b"mug"), 1);
+}
+
+#[test]
 fn the_renewal_of_a_key_that_is_out_of_sight_is_not_undone_by_a_later_command() {
     let outcome = Key::default().run_once(&job([expire(100), TTL, add("mug")]), Footing::Voter);
     assert_eq!(outcome.answers.len(), 2);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use cartwheel_causal::{Actor, Allocation, Change, Context, Plan, Row, Timestamp};
 use cartwheel_commands::{
-    Basis, Command, Contents, Edit, End, Footing, Image, Job, ListEdit, NewDeadline,
+    Basis, Command, Contents, Edit, End, Footing, Image, Job, ListEdit, NewDeadline, Pop,
     ScoreConditions, SetEdit, SetString, SortedEdit, Step, StringEdit, elements, fields, members,
     numbered_position, scored_members,
 };
@@ -273,6 +273,13 @@ fn a_removal_lasts_though_it_found_nothing_after_one_that_was_never_saved() {
         (zincrby(7.0), zrem()),
         (incrbyfloat(7.0), Step::TakeString),
         (push(End::Left, 7), lrem(7)),
+        (push(End::Left, 7), list(ListEdit::Trim(1, 0))),
+        (push(End::Left, 7), list(ListEdit::Pop(End::Left, Pop::One))),
+        (zincrby(7.0), sorted(SortedEdit::Pop(End::Left, Pop::One))),
+        (
+            Step::Edit(Edit::Set(SetEdit::Add(vec![fields::member(b"mug")]))),
+            Step::Edit(Edit::Set(SetEdit::Pop(Pop::One))),
+        ),
     ] {
         let mut lost = Row::default();
         let saved = run(&mut lost, 0, 1, add);

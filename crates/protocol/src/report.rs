@@ -4,16 +4,16 @@
 //! otherwise report units that were deleted long ago, and a previous owner would lack all that has been added since the move began.
 
 use bytes::Bytes;
-use cartwheel_causal::{Field, KeyType, Row};
+use cartwheel_causal::{Field, KeyType, Need, Row, is_item};
 use cartwheel_ring::{Key, Partition};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::Refusal;
 use crate::expiry::{REPORTED_FIELDS, is_expiry_field, is_involved};
 use crate::readiness::Readiness;
 use crate::serve::Turn;
 use crate::store::{Digest, StoreUnavailable};
+use crate::{Refusal, Saved};
 
 /// Why Redis would refuse to add to these fields of a cart, if it would.
 pub fn why_no_number<'a>(
@@ -29,6 +29,11 @@ pub fn why_no_number<'a>(
     fields
         .any(|it| !is_expiry_field(it) && is_text(it))
         .then_some(Refusal::NotANumber)
+}
+
+/// The fields in which a write with these needs makes anything but a value.
+pub(crate) fn added_to(needs: &[Need]) -> impl Iterator<Item = &Field> {
+    (needs.iter().filter(|it| it.value_bytes == 0)).map(|it| &it.field)
 }
 
 /// Asks for a report with the confirmation of a write.
@@ -59,8 +64,32 @@ pub(crate) fn report(
 pub(crate) fn reported_part(row: &Row, fields: &[Field]) -> Row {
     // The deadline tells the writer whether these quantities may have expired.
     let deadline = is_involved(row).then_some(REPORTED_FIELDS);
-    let fields = fields.iter().map(|field| &field[..]);
+    let types = samples_of_types(row, fields);
+    let fields = fields.iter().map(|field| &field[..]).chain(types);
     row.only_fields(fields.chain(deadline.into_iter().flatten()))
+}
+
+/// A field of each type that the row has beside these fields, unless it is only a hash.
+fn samples_of_types<'a>(row: &'a Row, fields: &[Field]) -> Vec<&'a [u8]> {
+    let mut samples = Vec::from_iter(row.fields_of_other_types());
+    if !samples.is_empty() {
+        let mut items = row.fields_under(&[]).take_while(|it| is_item(it));
+        samples.extend(items.find(|item| fields.iter().all(|it| it[..] != **item)));
+    }
+    samples
+}
+
+impl Saved {
+    /// Why Redis would have refused this write's add to a field, going by what was reported.
+    pub fn why_no_number(&self, field: &Field) -> Option<Refusal> {
+        let known = self.known.as_ref()?;
+        if known.fields_of_other_types().next().is_some()
+            && !known.before(&self.delta).holds(KeyType::Hash)
+        {
+            return Some(Refusal::OnlyAString);
+        }
+        (known.line(field)?.sum().is_none()).then_some(Refusal::NotANumber)
+    }
 }
 
 impl ReportWanted {

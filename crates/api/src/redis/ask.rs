@@ -1,6 +1,6 @@
 //! Commands that are one request to the node, as nearly all are, and the shapes of their replies.
 
-use cartwheel_causal::{Change, Field, Line, Value};
+use cartwheel_causal::{Change, Field, Line, Value, is_item};
 use cartwheel_commands::{Contents, Reply, View};
 use cartwheel_protocol::{self as node, Edit, Found, Read, Request, Saved, Write};
 use cartwheel_ring::{Key, Space};
@@ -94,9 +94,28 @@ impl Shape {
         }
     }
 
+    /// The key, if this is the outcome of an add that may have to be [taken back](super::adds::take_back_misfits).
+    /// One with an idempotency key stays, since its retry would pass for saved.
+    pub fn misfit_in(&self, outcome: &Result<node::Reply, Stopped>) -> Option<&Key> {
+        match (self, outcome) {
+            (
+                Self::Increment { key, .. }
+                | Self::Quantity {
+                    key,
+                    may_be_a_retry: false,
+                    ..
+                },
+                Ok(node::Reply::Saved(saved)),
+            ) => has_misfits(saved).then_some(key),
+            _ => None,
+        }
+    }
+
     /// Whether the node must be asked something more, before the reply can be written.
     pub fn is_unfinished(&self, outcome: &Result<node::Reply, Stopped>) -> bool {
-        self.overflow_in(outcome).is_some() || self.expiry_in(outcome).is_some()
+        self.overflow_in(outcome).is_some()
+            || self.expiry_in(outcome).is_some()
+            || self.misfit_in(outcome).is_some()
     }
 
     pub fn fill(
@@ -120,18 +139,7 @@ impl Shape {
                     .bulk(token)
                     .optional(context);
             }
-            Self::Quantity {
-                field,
-                may_be_a_retry,
-                ..
-            } => match store::saved(outcome)? {
-                // Its line has been removed since the first attempt.
-                Saved {
-                    known: Some(known), ..
-                } if *may_be_a_retry && known.line(field).is_none() => _ = reply.integer(0),
-                saved => quantity_after_add(&saved, field, 0, reply),
-            },
-            Self::Increment { field, .. } => {
+            Self::Quantity { field, .. } | Self::Increment { field, .. } => {
                 quantity_after_add(&store::saved(outcome)?, field, 0, reply)
             }
         }
@@ -143,7 +151,7 @@ impl Shape {
 ///
 /// If the quantity is not known, or the add was kept beside a value that is no number, the answer is nil. After an
 /// error, the client would send the add again. A report with no line is from after the add's turn, and so tells nothing.
-pub fn quantity_after_add(saved: &Saved, field: &[u8], later: u64, reply: &mut Reply) {
+pub fn quantity_after_add(saved: &Saved, field: &Field, later: u64, reply: &mut Reply) {
     let value = |line: Line<'_>| {
         let line = line.before_adding(later);
         match (line.value(), line.sum()) {
@@ -151,9 +159,13 @@ pub fn quantity_after_add(saved: &Saved, field: &[u8], later: u64, reply: &mut R
             _ => None,
         }
     };
-    let known = saved.known.as_ref();
+    let known = (saved.known.as_ref()).filter(|_| saved.why_no_number(field).is_none());
     match known.and_then(|known| value(known.line(field)?)) {
         Some(number) => reply.integer(number),
+        // Its line has been removed since the first attempt.
+        None if saved.is_retry && known.is_some_and(|it| it.line(field).is_none()) => {
+            reply.integer(0)
+        }
         None => reply.value(None),
     };
 }
@@ -161,6 +173,16 @@ pub fn quantity_after_add(saved: &Saved, field: &[u8], later: u64, reply: &mut R
 /// Whether the quantities that an add was told of belong to a cart that has expired or is past its deadline, by this node's clock.
 pub fn may_have_expired(saved: &Saved) -> bool {
     (saved.known.as_deref()).is_some_and(|known| node::may_have_expired(known, clock::timestamp()))
+}
+
+/// Whether a write that is not degraded was reported to have added to text, or to a key of another type.
+pub fn has_misfits(saved: &Saved) -> bool {
+    !saved.degraded && items_of(saved).any(|it| saved.why_no_number(&it).is_some())
+}
+
+/// The fields that a write has added to.
+pub fn items_of(saved: &Saved) -> impl Iterator<Item = Field> {
+    (saved.delta.fields_under(&[]).take_while(|it| is_item(it))).map(Field::from_slice)
 }
 
 /// Whether the field's value and the units added to it come to more than a number can show.
@@ -216,7 +238,21 @@ mod tests {
             ..Saved::default()
         };
         let mut reply = Reply::new(cartwheel_commands::Protocol::Resp2);
-        quantity_after_add(&saved, b"mug", 0, &mut reply);
+        quantity_after_add(&saved, &b"mug"[..].into(), 0, &mut reply);
         assert_eq!(reply.bytes, b"$-1\r\n");
+    }
+
+    #[test]
+    fn only_a_retry_whose_line_has_gone_is_told_zero() {
+        for (is_retry, expected) in [(true, ":0\r\n"), (false, "$-1\r\n")] {
+            let saved = Saved {
+                known: Some(Default::default()),
+                is_retry,
+                ..Saved::default()
+            };
+            let mut reply = Reply::new(cartwheel_commands::Protocol::Resp2);
+            quantity_after_add(&saved, &b"mug"[..].into(), 0, &mut reply);
+            assert_eq!(reply.bytes, expected.as_bytes());
+        }
     }
 }

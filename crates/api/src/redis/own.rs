@@ -88,9 +88,9 @@ pub fn cart_write(checker: &Checker, args: Args) -> Parsed {
         changes.push(change);
         args = rest;
     }
-    let only_adds = changes.iter().all(|it| matches!(it, Change::Add { .. }));
+    let makes_a_line = |it: &Change| matches!(it, Change::Add { .. } | Change::Set { .. });
     Ok(with_receipt(Write {
-        needs_numbers: only_adds,
+        needs_numbers: changes.iter().any(makes_a_line),
         ..options.write(checker, key, Edit::Cart(changes))?
     }))
 }

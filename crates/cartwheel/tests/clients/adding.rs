@@ -87,14 +87,17 @@ fn no_add_or_merge_changes_the_type_of_a_key() -> Result<()> {
         ("zset", "ZADD zset 1 x"),
         ("list", "RPUSH list x"),
     ] {
+        let context = context_of(&mut redis, key)?;
         redis.call(first)?;
         for command in [
             "HINCRBY _ mug 1",
             "CART.ADD _ mug 1",
             "CART.WRITE _ ADD mug 1",
+            "CART.WRITE _ CONTEXT ? SET mug 1",
+            "CART.WRITE _ CONTEXT ? ADD mug 1 REMOVE pen",
             "CART.MERGE _ guest",
         ] {
-            let reply = redis.say(&command.replace('_', key))?;
+            let reply = redis.say(&command.replace('_', key).replace('?', &context))?;
             assert!(reply.starts_with("-WRONGTYPE"), "{command}: {reply}");
         }
         assert_eq!(redis.say(&format!("TYPE {key}"))?, format!("+{key}"));
@@ -120,6 +123,79 @@ fn an_add_is_not_told_what_its_connection_did_after_its_turn() -> Result<()> {
         let mut sums = [1, 2].map(|at| replies[at].to_string());
         sums.sort();
         assert_eq!(sums, [":1", ":2"]);
+    }
+    Ok(())
+}
+
+fn context_of(redis: &mut Redis, key: &str) -> Result<String> {
+    Ok(redis.call(&format!("CART.GET {key}"))?.parts()[1].to_string())
+}
+
+#[test]
+fn a_write_with_a_context_may_replace_text_and_may_not_add_to_it() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    for (changes, left) in [
+        ("SET mug 2", "2"),
+        ("REMOVE mug ADD mug 3", "3"),
+        ("CLEAR ADD mug 4", "4"),
+        ("SET pen 1 ADD mug 5", "blue"),
+    ] {
+        redis.call("HSET k mug blue")?;
+        let context = context_of(&mut redis, "k")?;
+        let reply = redis.say(&format!("CART.WRITE k CONTEXT {context} {changes}"))?;
+        assert_eq!(reply.starts_with("-ERR"), left == "blue", "{reply}");
+        assert_eq!(redis.say("HGET k mug")?, left);
+    }
+    Ok(())
+}
+
+/// The west is sent none of the east's writes, and saves its own with the third node.
+#[test]
+fn an_add_through_an_owner_that_has_missed_text_or_a_type_is_taken_back() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    cluster.cut_one_way(&["east-1"], &["west-1"])?;
+    cluster.cut_one_way(&["west-1"], &["east-1"])?;
+    let mut east = redis(&cluster)?;
+    let mut west = Redis::connect(cluster.node("west-1").redis_addr)?;
+    let mut keys = (0..).map(|it| format!("k{it}"));
+    for (first, error, question, answer) in [
+        ("HSET _ mug blue", "-ERR hash value", "HGET _ mug", "blue"),
+        ("SET _ blue", "-WRONGTYPE", "GET _", "blue"),
+        ("SADD _ blue", "-WRONGTYPE", "TYPE _", "+set"),
+    ] {
+        for adds in [
+            &["HINCRBY _ mug 1"][..],
+            &["CART.ADD _ mug 1"],
+            &["MULTI", "HINCRBY _ mug 1", "HINCRBY _ pen 2", "EXEC"],
+        ] {
+            let key = keys.next().unwrap();
+            let on_key = |command: &str| command.replace('_', &key);
+            east.pipeline(&[first, "EXPIRE _ 1000"].map(on_key))?;
+            let replies = west.pipeline(&Vec::from_iter(adds.iter().copied().map(on_key)))?;
+            let reply = replies[adds.len() - 1].to_string();
+            assert!(reply.contains(error), "{first}, {adds:?}: {reply}");
+            assert_eq!(west.say(&on_key(question))?, answer);
+            assert_eq!(west.say(&on_key("PERSIST _"))?, ":1");
+            if adds.len() > 1 && first.starts_with("HSET") {
+                assert_eq!(west.say(&on_key("HGET _ pen"))?, "2");
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn an_add_that_is_kept_beside_another_type_is_answered_with_no_quantity() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let mut redis = redis(&cluster)?;
+    redis.pipeline(&["SET 0 x", "INCR 1", "SADD 2 x", "ZADD 3 1 x", "RPUSH 4 x"])?;
+    cluster.settle()?;
+    cluster.cut_off(&["east-1"])?;
+    for key in 0..5 {
+        assert_eq!(redis.say(&format!("CART.ADD {key} mug 3 W 1"))?, "$-1");
+        // It is a hash by now.
+        assert_eq!(redis.say(&format!("CART.ADD {key} pen 2 W 1"))?, ":2");
     }
     Ok(())
 }

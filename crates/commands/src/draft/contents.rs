@@ -59,6 +59,15 @@ impl Draft<'_> {
         count
     }
 
+    /// For a trim or a pop, which cannot name what an earlier one has taken and may not have saved. After a degraded read that
+    /// could spread half of another client's request.
+    pub(crate) fn repeat_removals(&mut self) {
+        if self.footing == Footing::Quorum && !self.read.dead().is_empty() {
+            let field = cartwheel_causal::EVERY_MEMBER.into();
+            self.record(Change::Remove { field });
+        }
+    }
+
     /// A field that shows no number goes on showing what it does.
     pub(crate) fn add_units(&mut self, field: Field, quantity: u32) {
         let shown = match (self.number(&field), self.value(&field)) {

@@ -38,7 +38,7 @@ use super::readers::{Asker, ReadConvoys, Readers};
 use super::writers::{Destination, WriteConvoys, Writer};
 use crate::local::Local;
 use crate::message::Id;
-use crate::report::why_no_number;
+use crate::report::{added_to, why_no_number};
 use crate::serve::Fullness;
 use crate::timing::read::SLOW_REPLY_PATIENCE;
 use crate::timing::write::{
@@ -186,7 +186,7 @@ impl SizeChecks {
         for mut writer in std::mem::take(&mut batch.writers) {
             if writer.needs_numbers
                 && !is_degraded
-                && let Some(refusal) = why_no_number(cart.row, writer.plan.fields())
+                && let Some(refusal) = why_it_finds_no_number(cart.row, &writer)
             {
                 local.reply(writer.ticket, Reply::Refused(refusal));
                 continue;
@@ -411,6 +411,14 @@ fn overflows(cart: MeasuredCart, plan: &Plan, context: Option<&Context>, limit: 
         is_expiry_field(line.field) || (cart.row.has_line(line.field) && is_number)
     };
     !delta.lines().all(is_quantity_edit) && is_overflow(cart.row.merge(&delta).cart_bytes())
+}
+
+/// Goes by what the write's own removals and sets leave of the cart.
+fn why_it_finds_no_number(cart: &Row, Writer { plan, context, .. }: &Writer) -> Option<Refusal> {
+    let needs = Vec::from_iter(plan.needs());
+    let left = (context.as_ref())
+        .map(|it| cart.merge(&plan.delta(Some(it), &unissued_dots(&needs)).ended()));
+    why_no_number(left.as_ref().unwrap_or(cart), added_to(&needs))
 }
 
 /// Whether a write would add to the surplus values of a cart that may have no more. A deadline is always accepted.
