@@ -272,6 +272,10 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Two checkouts can get one line under two ids](bug-one-line-has-two-ids.md) (open): one id for a line cannot show every overlap.
 - [A line that two sides had merged came back, or counted twice](bug-bought-line-comes-back.md) (fixed): a correction now knows which copy is the double.
 - [An add turned another type into a hash](bug-adds-change-a-keys-type.md) (fixed): a read now decides whenever the home has another type.
+- [Adds to text or to another type were saved](bug-add-misses-a-type.md) (fixed, but for keyed adds): reports have the type, and such an add is taken back.
+- [An add was told of units that had been removed](bug-add-counts-removed-units.md) (fixed): an edit says which removals it only repeats.
+- [A read left out an owner that was in reach](bug-read-leaves-out-an-owner-in-reach.md) (fixed): it compares receipts in pages.
+- [A trim or a pop could be undone](bug-trim-is-undone.md) (fixed): it repeats the removals that it has read.
 - [Adds were told the sums of other turns](bug-adds-are-told-other-sums.md) (fixed): the home takes out the new units, and one tally puts them back.
 - [Two shortcuts let a read pass over a holder](bug-reads-pass-over-a-holder.md) (fixed): both are deleted.
 - [A gap in the change log let an old disk vote](bug-gap-in-the-change-log.md) (fixed): a dropped range now takes the batch's own entries.
