@@ -21,12 +21,15 @@
 //! - `pairs`: let an owner vote while another is away.
 //! - `store`: rows and their Merkle trees, laid out on a disk.
 //! - `idempotency` and `expiry`: the rules for retried writes, and for deadlines.
+//!
+//! [`errands`] are no part of a node, but ask one.
 
 mod background;
 mod backoff;
 
 mod coordinator;
 mod counters;
+pub mod errands;
 mod expiry;
 mod gossip;
 mod health;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
-use cartwheel_causal::{Change, Context, Dot, Row};
-use cartwheel_expiry::{DEADLINE, Taking, is_expiry_field};
+use cartwheel_causal::{Dot, Row};
+use cartwheel_protocol::errands::take::removal;
 use cartwheel_protocol::{self as node, Edit, Evidence, Found, Read, Refusal, Reply, Write};
 use cartwheel_ring::Key;
 use cartwheel_runtime::clock;
@@ -99,7 +99,7 @@ async fn take(
     let mut found = reservation.read(store, read.clone()).await?;
     loop {
         client.ensure_present(&found.decoded)?;
-        let (lines, write) = removal(read.key.clone(), &found, request);
+        let (lines, write) = removal(read.key.clone(), &found, request, clock::timestamp());
         let turn = place.turn(&found);
         match place.is_given_up() {
             Ok(is_out_of_turn) => found.degraded |= is_out_of_turn,
@@ -141,48 +141,6 @@ async fn take(
         }
         place.note_overtaken();
     }
-}
-
-/// The lines that are the request's, and the write that takes them. A retry writes again, since the first attempt may not have been saved.
-///
-/// It is no clear. That would repeat another checkout's removal, without the record by which that one's retry gets its lines.
-fn removal(key: Key, found: &Found, request: &[u8; 16]) -> (Row, Write) {
-    let (cart, clocks) = (&*found.decoded, found.moment.clocks);
-    let (lines, context, records) = match Taking::recall(cart, request) {
-        Some((lines, records)) => {
-            let context = Context::of(&lines);
-            (lines, context, vec![records])
-        }
-        None => {
-            let lines = cart.only_fields(
-                cart.fields_under(&[])
-                    .filter(|field| !is_expiry_field(field)),
-            );
-            let lines = lines.stamped_as_in(cart);
-            let now = clocks.map_or_else(clock::timestamp, |it| it.latest);
-            let mut records = vec![Taking::recording(
-                request,
-                &Taking::beside_moves(&lines, cart),
-                now,
-            )];
-            records.extend(cart.has_line(DEADLINE).then(|| Change::Remove {
-                field: DEADLINE.into(),
-            }));
-            let spent = clocks
-                .map(|it| Taking::in_the_way(cart, it.earliest))
-                .filter(|it| !it.is_empty());
-            records.extend(spent.map(|it| Change::Graft(it.into())));
-            (lines, found.context(), records)
-        }
-    };
-    let removals = lines.fields_under(&[]).map(|field| Change::Remove {
-        field: field.into(),
-    });
-    let write = Write {
-        context: Some(context),
-        ..Write::of(key, Edit::Cart(removals.chain(records).collect()))
-    };
-    (lines, write)
 }
 
 fn ids<'a>(key: &Key, lines: &'a Row) -> BTreeMap<&'a str, String> {

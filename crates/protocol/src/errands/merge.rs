@@ -1,0 +1,353 @@
+//! Moving a guest's cart into a shopper's own, as a shop does at login.
+//!
+//! An [`Attempt`] has the rules, and this module makes its reads and writes. Claims are saved on a majority of the
+//! guest's owners, and that cart is read from a majority, so of two attempts one sees the other. With fewer in reach the merge is
+//! degraded, and moves what it can see. Either way it leaves [a record](Moves), by which the store corrects it.
+
+use cartwheel_causal::{Attempt, Change, KeyType, Moves, Receiver, Row, Step, Terms, Timestamp};
+use cartwheel_ring::Key;
+
+use crate::{Edit, Evidence, Found, Level, Read, Refusal, Reply, Saved, Source, Write};
+
+/// An attempt claims anew when its lines have changed under it, but only so often.
+const MOST_READS: usize = 9;
+/// A degraded read may have missed a checkout, so it holds the shopper's cart only to so many times the limit.
+/// A cart has as much room again for what checkouts have taken.
+const DEGRADED_LEEWAY: usize = 4;
+
+/// Why a merge could not be exact. This attempt has moved nothing.
+#[derive(Debug, thiserror::Error)]
+pub enum Inexact {
+    #[error(
+        "too few owners of the guest's cart are in reach and caught up; this attempt moved nothing, so try again later"
+    )]
+    OwnerMissing,
+    #[error(
+        "too few owners of the receiving cart are in reach to tell what it has; this attempt moved nothing, so try again later"
+    )]
+    ShopperUnread,
+    #[error("the guest's cart kept changing; this attempt moved nothing, so try again")]
+    KeptChanging,
+    #[error(
+        "the guest's lines are being merged into another cart, so this attempt moved nothing; if that merge has failed, repeat it"
+    )]
+    Contested,
+}
+
+/// A merge's way to its node, and what it must know of its client.
+pub trait Door {
+    type Failure: From<Inexact> + From<Refusal>;
+    /// Holds the memory for the rows that were read.
+    type Permit;
+    /// The writes that the client's connection had made to a key, at some time.
+    type OwnWrites;
+    /// A row of up to this size needs no permit.
+    const SMALL_ROW_BYTES: usize;
+
+    fn level(&self) -> Level;
+    fn replicas(&self) -> usize;
+    fn max_cart_bytes(&self) -> usize;
+    fn timestamp(&self) -> Timestamp;
+
+    /// With room for so many `bytes`, if they are known.
+    fn read_guest(
+        &self,
+        read: Read,
+        bytes: Option<usize>,
+    ) -> impl Future<Output = Result<(Found, Self::Permit), Self::Failure>>;
+    /// None if the node gives no reply.
+    fn read_shopper(&self, read: Read) -> impl Future<Output = Option<Reply>>;
+    fn write(&self, write: Write) -> impl Future<Output = Result<Saved, Self::Failure>>;
+    fn is_refusal(failure: &Self::Failure) -> bool;
+
+    fn ensure_client_is_present(&self, read: &Row) -> Result<(), Self::Failure>;
+    fn check_movable(guest: &Row, terms: &Terms) -> Result<(), Self::Failure>;
+
+    fn own_writes_so_far(&self, key: &Key) -> Self::OwnWrites;
+    fn ensure_seen_in(&self, writes: &Self::OwnWrites, row: &Row) -> Result<(), Self::Failure>;
+    fn are_all_own_writes_in(&self, key: &Key, row: &Row) -> bool;
+    fn remember(&self, key: &Key, saved: &mut Saved);
+}
+
+/// A checked request to move the guest's lines into another cart.
+pub struct Merge {
+    pub cart: Key,
+    pub guest: Key,
+    pub w: Option<usize>,
+    /// Refuse rather than move what a degraded read has shown.
+    pub strict: bool,
+    pub idempotency_key: Option<Vec<u8>>,
+    pub terms: Terms,
+}
+
+/// The outcome of a merge.
+pub struct Merged {
+    /// The write to the shopper's cart, unless this attempt found nothing to change there.
+    pub saved: Option<Saved>,
+    /// Whether a read of the guest's cart, or one of the writes, was degraded.
+    pub degraded: bool,
+}
+
+/// The two carts of a merge, as they were read.
+struct Carts<Permit> {
+    guest: Found,
+    /// `None` if it could not be read.
+    shopper: Option<Found>,
+    /// The terms count on the shopper's lines, and one of her owners has not said that they stand.
+    lacks_an_owner: bool,
+    _permit: Permit,
+}
+
+/// The last two writes of a merge.
+struct Move<Permit> {
+    graft: Row,
+    /// Says which cart the graft joins, if a read could tell.
+    stamp: Option<Change>,
+    clearing: Row,
+    _permit: Permit,
+}
+
+impl Merge {
+    pub async fn run<D: Door>(&self, door: &D, random: u64) -> Result<Merged, D::Failure> {
+        let mut attempt = Attempt::new(
+            self.cart.as_bytes(),
+            self.guest.as_bytes(),
+            self.idempotency_key.as_deref(),
+            random,
+        );
+        attempt.terms = self.terms.clone();
+        attempt.are_removals_dated = door.level() >= Level::V12;
+        let planned = match self.claim(door, &mut attempt).await {
+            Ok(planned) => planned,
+            Err(failure) => {
+                // If this fails too, the claim stays until the merge is repeated.
+                _ = (self.save_claim(door, attempt.withdrawal(), false)).await;
+                return Err(failure);
+            }
+        };
+        let write = |key: &Key, delta: Row, stamp: Option<Change>| {
+            let changes = [Change::Graft(delta.into())].into_iter().chain(stamp);
+            Write {
+                w: self.w,
+                ..Write::of(key.clone(), Edit::Cart(changes.collect()))
+            }
+        };
+        let mut merged = Merged {
+            saved: None,
+            degraded: attempt.is_degraded,
+        };
+        if !planned.graft.is_empty() {
+            let mut saved = door
+                .write(write(&self.cart, planned.graft, planned.stamp))
+                .await?;
+            door.remember(&self.cart, &mut saved);
+            merged.degraded |= saved.degraded;
+            merged.saved = Some(saved);
+        }
+        if !planned.clearing.is_empty() {
+            let mut write = write(&self.guest, planned.clearing, None);
+            // A later edit of the guest's cart spares the shopper's lines only if it meets the move.
+            if !merged.degraded {
+                write.w = self.w.map(|w| w.max(majority(door)));
+            }
+            let mut saved = door.write(write).await?;
+            saved.delta = saved.delta.hiding_moves().into_owned();
+            door.remember(&self.guest, &mut saved);
+            merged.degraded |= saved.degraded;
+        }
+        Ok(merged)
+    }
+
+    /// Takes the attempt as far as it can go without changing what any client sees.
+    async fn claim<D: Door>(
+        &self,
+        door: &D,
+        attempt: &mut Attempt,
+    ) -> Result<Move<D::Permit>, D::Failure> {
+        // A degraded read may miss the attempt's own claims.
+        let mut claims = Row::default();
+        let [to_guest, to_cart] = [&self.guest, &self.cart].map(|it| door.own_writes_so_far(it));
+        for _ in 0..MOST_READS {
+            let carts = self.read(door, attempt.has_claimed()).await?;
+            let guest = &*carts.guest.decoded;
+            // The writes are built on that read. Once the graft is made, the clearing must follow.
+            door.ensure_client_is_present(guest)?;
+            door.ensure_seen_in(&to_guest, guest)?;
+            D::check_movable(guest, &self.terms)?;
+            if attempt.reuses_a_key(guest) {
+                return Err(Refusal::IdempotencyKeyReused.into());
+            }
+            attempt.is_degraded |= carts.guest.degraded;
+            let moment = &carts.guest.moment;
+            attempt.has_missed_an_owner |= moment.misses_an_owner;
+            let stored = moment.revealing_moves(guest).merge(&claims);
+            let now = moment
+                .clocks
+                .map_or_else(|| door.timestamp(), |clocks| clocks.latest);
+            let receiver = carts.shopper.as_ref().map(|it| Receiver {
+                shown: (*it.decoded).clone(),
+                expired: it.moment.hidden().clone(),
+                // The small side of a split may have removed what a majority shows.
+                is_degraded: it.degraded || it.moment.misses_an_owner || carts.lacks_an_owner,
+            });
+            match attempt.next_into(&receiver.unwrap_or_default(), &stored, moment.hidden(), now) {
+                Step::Yield => return Err(Inexact::Contested.into()),
+                Step::Claim(claim) => {
+                    claims = claims.merge(&claim);
+                    attempt.is_degraded |=
+                        self.save_claim(door, claim, attempt.is_degraded).await?;
+                }
+                Step::Move {
+                    mut graft,
+                    mut clearing,
+                } => {
+                    if self.terms.depend_on_the_shopper() && graft.has_contents() {
+                        let shopper = carts
+                            .shopper
+                            .as_ref()
+                            .filter(|it| !(it.degraded && self.strict));
+                        let shopper = shopper.ok_or(Inexact::ShopperUnread)?;
+                        door.ensure_seen_in(&to_cart, &shopper.decoded)?;
+                        attempt.is_degraded |= shopper.degraded;
+                        graft = self.terms.fit(&graft, guest, &shopper.decoded);
+                    }
+                    if let Some(shopper) = &carts.shopper {
+                        let limit = door.max_cart_bytes();
+                        if graft.has_contents()
+                            && !shopper.degraded
+                            && (shopper.decoded.key_type()).is_some_and(|it| it != KeyType::Hash)
+                            && door.are_all_own_writes_in(&self.cart, &shopper.decoded)
+                        {
+                            return Err(Refusal::OnlyAString.into());
+                        }
+                        check_room(shopper, &graft, limit)?;
+                    }
+                    // A sweep would soon do this, but the shopper must not see a new quantity beside the one that it replaced.
+                    if !attempt.is_degraded
+                        && let Some(correction) =
+                            Moves::of(&stored).correction(self.cart.as_bytes())
+                    {
+                        attempt.is_degraded =
+                            self.save_claim(door, correction.chosen, false).await?;
+                        graft = graft.merge(&correction.taking);
+                        clearing = clearing.merge(&correction.taken);
+                    }
+                    let shopper = carts.shopper.filter(|it| !it.degraded);
+                    return Ok(Move {
+                        graft,
+                        stamp: shopper.and_then(|it| it.moment.stamping(Some(&it.decoded), None)),
+                        clearing,
+                        _permit: carts._permit,
+                    });
+                }
+            }
+        }
+        Err(Inexact::KeptChanging.into())
+    }
+
+    /// Saves a delta of the guest's cart on a majority, whatever W the client has asked for, unless the merge is `degraded`
+    /// already. Says whether this write was.
+    async fn save_claim<D: Door>(
+        &self,
+        door: &D,
+        delta: Row,
+        degraded: bool,
+    ) -> Result<bool, D::Failure> {
+        if delta.is_empty() {
+            return Ok(false);
+        }
+        let edit = Edit::Cart(vec![Change::Graft(delta.into())]);
+        let write = Write {
+            w: if degraded {
+                self.w
+            } else {
+                Some(majority(door))
+            },
+            ..Write::of(self.guest.clone(), edit)
+        };
+        match door.write(write).await {
+            Ok(saved) if !(saved.degraded && self.strict) => Ok(saved.degraded),
+            Err(failure) if !D::is_refusal(&failure) => Err(failure),
+            _ => Err(Inexact::OwnerMissing.into()),
+        }
+    }
+
+    /// A graft asks no issuer for dots, and it is issuers who notice that a cart may be full. So the merge reads the
+    /// shopper's cart itself. One reservation covers both rows, since a request must not wait while it holds another.
+    async fn read<D: Door>(
+        &self,
+        door: &D,
+        with_shopper: bool,
+    ) -> Result<Carts<D::Permit>, D::Failure> {
+        let (mut both_bytes, mut max_bytes) = (None, D::SMALL_ROW_BYTES);
+        let mut lacks_an_owner = false;
+        loop {
+            let read = Read {
+                r: Some(majority(door)),
+                strict: self.strict,
+                evidence: Evidence::Clocks,
+                ..Read::of(self.guest.clone())
+            };
+            let outcome = door.read_guest(read, both_bytes).await;
+            let (guest, _permit) = outcome.map_err(|failure| match D::is_refusal(&failure) {
+                true => Inexact::OwnerMissing.into(),
+                false => failure,
+            })?;
+            if !with_shopper {
+                return Ok(Carts {
+                    guest,
+                    shopper: None,
+                    lacks_an_owner,
+                    _permit,
+                });
+            }
+            // Only an owner's answer shows that no cut has just begun.
+            let asks_all = self.terms.depend_on_the_shopper() && !lacks_an_owner;
+            let read = Read {
+                r: asks_all.then(|| door.replicas()),
+                or_any_copy: !self.terms.depend_on_the_shopper(),
+                evidence: Evidence::Clocks,
+                max_bytes,
+                ..Read::of(self.cart.clone())
+            };
+            match door.read_shopper(read).await {
+                Some(Reply::TooLarge { bytes, .. }) => {
+                    max_bytes = bytes + bytes / 8;
+                    both_bytes = Some(guest.bytes() + max_bytes);
+                }
+                reply => {
+                    let shopper = match reply {
+                        Some(Reply::Found(found)) if found.source == Source::FitCopy => Some(found),
+                        _ => None,
+                    };
+                    if asks_all && shopper.as_ref().is_none_or(|it| it.degraded) {
+                        lacks_an_owner = true;
+                        continue;
+                    }
+                    return Ok(Carts {
+                        guest,
+                        shopper,
+                        lacks_an_owner,
+                        _permit,
+                    });
+                }
+            }
+        }
+    }
+}
+
+fn majority(door: &impl Door) -> usize {
+    door.replicas() / 2 + 1
+}
+
+/// A graft that the cart already has does not grow it, so a retry is never refused.
+fn check_room(shopper: &Found, graft: &Row, limit: usize) -> Result<(), Refusal> {
+    let cart = &shopper.decoded;
+    let most = limit * if shopper.degraded { DEGRADED_LEEWAY } else { 1 };
+    let most = most + cart.taken_bytes().min(limit * DEGRADED_LEEWAY);
+    let may_pass_limit = cart.cart_bytes_at_most() + graft.cart_bytes_at_most() > most;
+    if may_pass_limit && cart.merge(graft).cart_bytes() > most.max(cart.cart_bytes()) {
+        return Err(Refusal::CartFull { limit });
+    }
+    Ok(())
+}

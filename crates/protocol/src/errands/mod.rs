@@ -1,0 +1,4 @@
+//! Clients' requests that take several reads and writes. The front doors run them, and so does the simulator.
+
+pub mod merge;
+pub mod take;

@@ -1,0 +1,49 @@
+//! A checkout removes what it has read, and records that as a [`Taking`].
+
+use cartwheel_causal::{Change, Context, Row, Timestamp};
+use cartwheel_expiry::{DEADLINE, Taking, is_expiry_field};
+use cartwheel_ring::Key;
+
+use crate::{Edit, Found, Write};
+
+/// The lines that are the request's, and the write that takes them. A retry writes again, since the first attempt may not have been saved.
+///
+/// It is no clear. That would repeat another checkout's removal, without the record by which that one's retry gets its lines.
+pub fn removal(key: Key, found: &Found, request: &[u8; 16], own_time: Timestamp) -> (Row, Write) {
+    let (cart, clocks) = (&*found.decoded, found.moment.clocks);
+    let (lines, context, records) = match Taking::recall(cart, request) {
+        Some((lines, records)) => {
+            let context = Context::of(&lines);
+            (lines, context, vec![records])
+        }
+        None => {
+            let lines = cart.only_fields(
+                cart.fields_under(&[])
+                    .filter(|field| !is_expiry_field(field)),
+            );
+            let lines = lines.stamped_as_in(cart);
+            let now = clocks.map_or(own_time, |it| it.latest);
+            let mut records = vec![Taking::recording(
+                request,
+                &Taking::beside_moves(&lines, cart),
+                now,
+            )];
+            records.extend(cart.has_line(DEADLINE).then(|| Change::Remove {
+                field: DEADLINE.into(),
+            }));
+            let spent = clocks
+                .map(|it| Taking::in_the_way(cart, it.earliest))
+                .filter(|it| !it.is_empty());
+            records.extend(spent.map(|it| Change::Graft(it.into())));
+            (lines, found.context(), records)
+        }
+    };
+    let removals = lines.fields_under(&[]).map(|field| Change::Remove {
+        field: field.into(),
+    });
+    let write = Write {
+        context: Some(context),
+        ..Write::of(key, Edit::Cart(removals.chain(records).collect()))
+    };
+    (lines, write)
+}
