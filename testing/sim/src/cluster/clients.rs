@@ -142,6 +142,17 @@ impl Cluster {
         ticket
     }
 
+    /// The same, but the request waits for a node that is paused or busy, and is lost on one that is down.
+    pub(crate) fn submit_unrecorded(&mut self, host: Host, request: Request) -> u64 {
+        self.clients.unrecorded += 1;
+        let ticket = UNRECORDED + self.clients.unrecorded;
+        trace!(self, "{} is asked #{ticket}: {request:?}", self.name(host));
+        if self.node(host).is_some() {
+            self.handle(host, Event::Request(Ticket(ticket), Box::new(request)));
+        }
+        ticket
+    }
+
     pub fn take_unrecorded(&mut self) -> Option<(u64, Reply)> {
         self.clients.unrecorded_replies.pop_first()
     }
@@ -229,7 +240,7 @@ impl Cluster {
 
     /// Whether the process that was given a request has neither answered it nor stopped.
     pub(super) fn is_connected(&self, Ticket(id): Ticket) -> bool {
-        self.clients.calls[id as usize].under_way.is_some()
+        id >= UNRECORDED || self.clients.calls[id as usize].under_way.is_some()
     }
 
     /// `host` goes back to what it is in `past`, and takes up again the requests that it had then.

@@ -15,6 +15,9 @@ pub enum KnownIssue {
     StaleUntilRevertIsNoticed,
     RefusedAsRevertIsNoticed,
     WriteInSnapshotIsMadeAgain,
+    CheckoutGetsMovingLines,
+    MergesOnOtherTermsDoubleALine,
+    MergeInASplitMovesARetry,
 }
 
 /// The first case of each that a run has met.
@@ -33,12 +36,15 @@ impl fmt::Display for KnownIssue {
             Self::WriteInSnapshotIsMadeAgain => {
                 "a write that is under way in a snapshot is made again"
             }
+            Self::CheckoutGetsMovingLines => "a checkout gets lines that a merge is moving",
+            Self::MergesOnOtherTermsDoubleALine => "two merges at once double a line that only one takes for plain",
+            Self::MergeInASplitMovesARetry => "a degraded merge doubles an add that was retried",
         })
     }
 }
 
 impl Cluster {
-    pub(super) fn note_known_issue(&mut self, issue: KnownIssue, case: String) {
+    pub(crate) fn note_known_issue(&mut self, issue: KnownIssue, case: String) {
         trace!(self, "KNOWN ISSUE: {issue}: {case}");
         self.known_issues.entry(issue).or_insert(case);
     }

@@ -4,12 +4,14 @@
 //! common ones, and some runs are mild enough for the checker to excuse nothing.
 
 mod expiry;
+mod households;
 mod identity;
 mod nemesis;
 mod outages;
 mod report;
 mod shoppers;
 mod slowness;
+mod tasks;
 
 use std::time::Duration;
 
@@ -19,17 +21,22 @@ use cartwheel_protocol::Time;
 use fastrand::Rng;
 
 use expiry::Expiring;
+use households::Household;
 use identity::Snapshots;
 use nemesis::Nemesis;
 pub(crate) use report::reason;
 pub use report::{Failure, Report, search};
 use shoppers::Shoppers;
+use tasks::Tasks;
 
 use crate::cluster::Agenda;
 use crate::{Cluster, Cpu, KnownIssues, Shape, Tally, Weather, any_duration, millis, seconds};
 
 /// Some clusters have run for this long before the first fault.
 const LONG_CALM: Duration = seconds(181);
+
+/// Seeds from here on have the default quorums, and households that merge their carts, check them out and let them expire.
+pub const FIRST_MERGE_SEED: u64 = 300_000_000_000;
 
 /// Seeds from here on have three owners for each key, and long outages with restarts, lost disks, joins and leaves in them.
 pub const FIRST_OUTAGE_SEED: u64 = 400_000_000_000;
@@ -76,6 +83,8 @@ struct World {
     plans: Agenda<Action>,
     shoppers: Shoppers,
     expiring: Expiring,
+    households: Vec<Household>,
+    tasks: Tasks,
     nemesis: Nemesis,
 }
 
@@ -93,6 +102,9 @@ fn run_past_late_writes(seed: u64) -> Run {
 
 fn play(mut world: World) -> Run {
     world.run_until(world.end);
+    if !world.households.is_empty() {
+        world.audit_households();
+    }
     if world.rng.u8(..8) == 0 {
         world.cluster.heal();
         world.cluster.settle();
@@ -183,8 +195,9 @@ impl World {
             ..shape
         };
         let has_outages = (FIRST_OUTAGE_SEED..FIRST_REVERT_SEED).contains(&seed);
+        let has_merges = (FIRST_MERGE_SEED..FIRST_OUTAGE_SEED).contains(&seed);
         let shape = match seed {
-            _ if has_outages && shape.replicas_per_dc > 1 => Shape {
+            _ if has_merges || has_outages && shape.replicas_per_dc > 1 => Shape {
                 replicas_per_dc: 1,
                 r: 2,
                 w: 2,
@@ -213,8 +226,12 @@ impl World {
         // only in a request that involves one of them. So reads are judged after one only in runs with few nodes and no other fault.
         let is_small = cluster.hosts().len() == 3 && cluster.shape().r == 2;
         let has_any_reverts = (FIRST_REVERT_SEED..FIRST_LARGE_SEED).contains(&seed);
-        let has_unseen_reverts =
-            !has_any_reverts && !has_outages && is_founded && is_small && rng.u8(..8) == 0;
+        let has_unseen_reverts = !has_any_reverts
+            && !has_outages
+            && !has_merges
+            && is_founded
+            && is_small
+            && rng.u8(..8) == 0;
         if rng.bool() && !has_unseen_reverts {
             cluster.set_weather(Weather {
                 loss: 0.01 * rng.f64(),
@@ -227,6 +244,8 @@ impl World {
         shoppers.keeps_to_usual_quorums = has_unseen_reverts;
         let nemesis = if has_unseen_reverts {
             Nemesis::of_unseen_reverts()
+        } else if has_merges {
+            Nemesis::beside_merges(&mut rng)
         } else if has_outages {
             Nemesis::in_outages(&mut rng)
         } else if has_any_reverts {
@@ -246,10 +265,15 @@ impl World {
             plans: Agenda::default(),
             shoppers,
             expiring: Expiring::default(),
+            households: Vec::new(),
+            tasks: Tasks::default(),
             nemesis,
         };
         world.plan_faults(length);
-        world.plan_shopping(length);
+        match has_merges {
+            true => world.plan_households(length),
+            false => world.plan_shopping(length),
+        }
         if has_outages {
             world.plan_outages(length);
         }
@@ -298,6 +322,7 @@ impl World {
                     self.react(id);
                 }
             }
+            self.run_tasks();
         }
     }
 }

@@ -97,6 +97,44 @@ impl Nemesis {
         }
     }
 
+    /// A quarter of the runs have no fault, and none has enough to excuse a loss.
+    pub fn beside_merges(rng: &mut Rng) -> Self {
+        let mut allowed: Vec<Fault> = vec![
+            World::crash,
+            World::pause,
+            World::cold_start,
+            World::lose_datacenter,
+            World::split,
+            World::split,
+            World::split,
+            World::cut_one_way,
+            World::cut_some_links,
+            World::flap,
+            World::storm,
+            World::fill_disk,
+            World::slow_disks,
+            World::wipe,
+            World::roll_back,
+            World::join,
+            World::leave,
+            World::churn,
+        ];
+        rng.shuffle(&mut allowed);
+        allowed.truncate(pick(rng, &[1, 2, 4, 8]));
+        let has_faults = usize::from(rng.u8(..4) > 0);
+        Self {
+            allowed,
+            planned: has_faults * rng.usize(2..10),
+            ambushes: has_faults * rng.usize(..6),
+            disks_to_lose: 1,
+            may_run_short: false,
+        }
+    }
+
+    pub fn has_plans(&self) -> bool {
+        self.planned > 0
+    }
+
     /// Half of the faults are such reverts, and many of those are sprung on a write.
     pub fn with_reverts_at_any_moment(mut self) -> Self {
         let others = self.allowed.len();

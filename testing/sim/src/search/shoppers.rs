@@ -117,6 +117,9 @@ impl World {
 
     /// A few requests close together, to race with each other and with whatever happens next.
     pub(super) fn flurry(&mut self) {
+        if !self.households.is_empty() {
+            return;
+        }
         for _ in 0..self.rng.usize(..6) {
             self.within(millis(60), Self::shop);
         }

@@ -1,0 +1,316 @@
+//! What a household asked for and was told, and the check that each of its units ends in exactly one cart or order.
+
+use std::fmt;
+use std::time::Duration;
+
+use cartwheel_causal::{Field, Row, Terms};
+use cartwheel_protocol::Time;
+
+use crate::{KnownIssue, millis, seconds};
+
+/// How many items a household has whose units share lines.
+pub const ITEMS: usize = 3;
+
+/// No run lasts so long.
+pub const LONG_LIFETIME: Duration = seconds(24 * 3600);
+/// Right clocks differ by less.
+const SLACK: Duration = millis(50);
+
+/// What one add brings. It is a digit in base 4 of a line's quantity, so any quantity says which adds it has, and how often.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Unit {
+    item: u8,
+    digit: u8,
+}
+
+impl Unit {
+    pub const MOST: usize = 8 * ITEMS;
+
+    pub fn nth(number: usize, items: usize) -> Self {
+        let (item, digit) = (b'a' + (number % items) as u8, (number / items) as u8);
+        Self { item, digit }
+    }
+
+    pub fn item(self) -> Field {
+        Field::from_slice(&[self.item])
+    }
+
+    pub fn quantity(self) -> u32 {
+        1 << (2 * self.digit)
+    }
+
+    /// Each as often as it counts.
+    pub fn all_in(row: &Row) -> Vec<Self> {
+        let mut units = Vec::new();
+        for (name, quantity) in row.items() {
+            for digit in 0..32 {
+                let (item, times) = (name[0], (quantity >> (2 * digit)) % 4);
+                units.extend((0..times).map(|_| Self { item, digit }));
+            }
+        }
+        units
+    }
+}
+
+impl fmt::Debug for Unit {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}{}", char::from(self.item), self.digit)
+    }
+}
+
+/// A request, with carts by their number.
+#[derive(Clone, Debug)]
+pub enum Wish {
+    Add {
+        cart: usize,
+        unit: Unit,
+    },
+    Merge {
+        from: usize,
+        to: usize,
+        terms: Terms,
+        strict: bool,
+    },
+    Take {
+        cart: usize,
+        strict: bool,
+    },
+    Expire {
+        cart: usize,
+        lifetime: Duration,
+    },
+}
+
+pub struct Try {
+    pub dc: usize,
+    pub start: Time,
+    pub end: Time,
+    pub is_degraded: bool,
+    /// None if it failed. Only a checkout's has units.
+    pub answer: Option<Vec<Unit>>,
+}
+
+impl Try {
+    fn is_clean(&self) -> bool {
+        self.answer.is_some() && !self.is_degraded
+    }
+}
+
+pub struct Entry {
+    pub wish: Wish,
+    pub began: Time,
+    /// In the order in which they ended.
+    pub tries: Vec<Try>,
+}
+
+impl Entry {
+    fn answers(&self) -> impl Iterator<Item = &Vec<Unit>> {
+        self.tries.iter().filter_map(|it| it.answer.as_ref())
+    }
+
+    /// Whether a request that begins then may find an attempt half done, or miss it.
+    fn is_open(&self, attempt: &Try, at: Time) -> bool {
+        let closes = |it: &Try| {
+            it.is_clean() && it.end <= at && (it.start >= attempt.end || std::ptr::eq(it, attempt))
+        };
+        attempt.is_degraded || !self.tries.iter().any(closes)
+    }
+}
+
+/// What became of a unit.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fate {
+    InOnePlace,
+    MayHaveExpired,
+    /// It is in several places, or none, as the manual allows.
+    Excused,
+    Known(KnownIssue),
+    Lost,
+    Doubled,
+}
+
+#[derive(Default)]
+pub struct Books {
+    pub entries: Vec<Entry>,
+}
+
+impl Books {
+    pub fn units(&self) -> impl Iterator<Item = Unit> {
+        self.entries.iter().filter_map(|it| match it.wish {
+            Wish::Add { unit, .. } => Some(unit),
+            _ => None,
+        })
+    }
+
+    fn tries(&self) -> impl Iterator<Item = (&Entry, &Try)> {
+        (self.entries.iter()).flat_map(|entry| entry.tries.iter().map(move |it| (entry, it)))
+    }
+
+    /// What the last `carts` or an order has, and nobody added.
+    pub fn made_up(&self, carts: &[Vec<Unit>]) -> Option<Unit> {
+        let orders = self.entries.iter().flat_map(Entry::answers);
+        let mut shown = carts.iter().chain(orders).flatten().copied();
+        shown.find(|unit| self.units().all(|it| it != *unit))
+    }
+
+    /// Requests in one data center must have taken turns, unless the run `had_faults`.
+    pub fn fates(&self, carts: &[Vec<Unit>], had_faults: bool) -> Vec<(Unit, Fate)> {
+        let fate = |add: &Entry| {
+            let Wish::Add { cart, unit } = add.wish else {
+                return None;
+            };
+            let times = |units: &Vec<Unit>| units.iter().filter(|it| **it == unit).count();
+            let orders = (self.entries.iter()).filter_map(|it| it.answers().map(times).max());
+            let fate = match carts.iter().map(times).chain(orders).sum() {
+                0 if add.answers().next().is_none() => Fate::Excused,
+                0 if self.may_have_expired(unit, cart, add.began) => Fate::MayHaveExpired,
+                0 => Fate::Lost,
+                1 => Fate::InOnePlace,
+                2_usize.. => self.cause_of_double(unit, add, had_faults),
+            };
+            Some((unit, fate))
+        };
+        self.entries.iter().filter_map(fate).collect()
+    }
+
+    /// Whether it may have come into some cart while that had a deadline.
+    fn may_have_expired(&self, unit: Unit, added_to: usize, added_at: Time) -> bool {
+        self.tries().any(|(entry, deadline)| {
+            let Wish::Expire { cart, lifetime } = entry.wish else {
+                return false;
+            };
+            let ends = (self.emptied(cart, deadline.end, deadline.start + lifetime)).unwrap_or(deadline.end + lifetime + SLACK);
+            let is_in_time = |at: Time| at < ends || !deadline.is_clean();
+            let brings = |(entry, it): (&Entry, &Try)| {
+                matches!(&entry.wish, Wish::Merge { to, terms, .. } if *to == cart && terms.include(&unit.item()))
+                    && is_in_time(it.start)
+                    && it.end > added_at
+            };
+            lifetime < LONG_LIFETIME && is_in_time(added_at) && (cart == added_to || self.tries().any(brings))
+        })
+    }
+
+    /// When, between these times, a cart was surely emptied, which drops its deadline.
+    fn emptied(&self, cart: usize, since: Time, until: Time) -> Option<Time> {
+        let empties = |entry: &&Entry| match &entry.wish {
+            Wish::Merge { from, terms, .. } => *from == cart && *terms == Terms::default(),
+            Wish::Take { cart: taken, .. } => *taken == cart,
+            _ => false,
+        };
+        let is_alone = |first: &Try| {
+            self.tries().all(|(entry, it)| {
+                std::ptr::eq(it, first) || it.start >= first.end || !entry.is_open(it, first.start)
+            })
+        };
+        let firsts = (self.entries.iter().filter(empties)).filter_map(|it| it.tries.first());
+        let sure = firsts.filter(|it| {
+            it.is_clean() && is_alone(it) && since <= it.start && it.end + SLACK < until
+        });
+        sure.map(|it| it.end).min()
+    }
+
+    fn cause_of_double(&self, unit: Unit, add: &Entry, had_faults: bool) -> Fate {
+        let removers = Vec::from_iter(self.tries().filter(|(entry, it)| {
+            match &entry.wish {
+                Wish::Merge { terms, .. } => it.end > add.began && terms.include(&unit.item()),
+                Wish::Take { .. } => {
+                    it.end > add.began
+                        && entry
+                            .tries
+                            .iter()
+                            .any(|it| it.answer.as_ref().is_none_or(|it| it.contains(&unit)))
+                }
+                _ => false,
+            }
+        }));
+        let mut causes = vec![Fate::Doubled];
+        for (index, &(entry, one)) in removers.iter().enumerate() {
+            if add.tries.len() > 1 && one.is_degraded {
+                causes.push(match entry.wish {
+                    Wish::Take { .. } => Fate::Excused,
+                    _ => Fate::Known(KnownIssue::MergeInASplitMovesARetry),
+                });
+            }
+            for &(rival, other) in &removers[..index] {
+                let is_split = one.is_degraded || other.is_degraded;
+                if is_split || entry.is_open(one, other.start) && rival.is_open(other, one.start) {
+                    if takes_half_a_move((entry, one), rival)
+                        || takes_half_a_move((rival, other), entry)
+                    {
+                        causes.push(Fate::Excused);
+                    }
+                    let has_turns = !had_faults && one.dc == other.dc;
+                    causes.push(race(unit, [&entry.wish, &rival.wish], is_split, has_turns));
+                }
+            }
+        }
+        causes.into_iter().min().expect("there is one")
+    }
+}
+
+/// A merge that stops leaves a line in both carts. If the new copy is then removed, its retry leaves the old one where it is.
+fn takes_half_a_move((merge, attempt): (&Entry, &Try), take: &Entry) -> bool {
+    attempt.answer.is_none()
+        && matches!((&merge.wish, &take.wish), (Wish::Merge { to, .. }, Wish::Take { cart, .. }) if to == cart)
+}
+
+/// What may come of two requests that remove a unit, and are out of each other's sight.
+fn race(unit: Unit, wishes: [&Wish; 2], is_split: bool, has_turns: bool) -> Fate {
+    use Wish::{Merge, Take};
+    match wishes {
+        [Take { cart, .. }, Take { cart: other, .. }] if cart == other && !has_turns => {
+            Fate::Excused
+        }
+        [Take { cart, .. }, Merge { from, .. }] | [Merge { from, .. }, Take { cart, .. }]
+            if cart == from =>
+        {
+            match is_split {
+                true => Fate::Excused,
+                false => Fate::Known(KnownIssue::CheckoutGetsMovingLines),
+            }
+        }
+        [
+            Merge {
+                from, to, terms, ..
+            },
+            Merge {
+                from: other_from,
+                to: other_to,
+                terms: other_terms,
+                ..
+            },
+        ] => {
+            let is_plain = |terms: &Terms| terms.plain.contains(&unit.item());
+            if from == other_from && to != other_to && is_split {
+                Fate::Excused
+            } else if (from, to) == (other_from, other_to)
+                && is_plain(terms) != is_plain(other_terms)
+            {
+                Fate::Known(KnownIssue::MergesOnOtherTermsDoubleALine)
+            } else {
+                Fate::Doubled
+            }
+        }
+        _ => Fate::Doubled,
+    }
+}
+
+/// Every attempt, in the order in which they began.
+impl fmt::Display for Books {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let entries = self.entries.iter().enumerate();
+        let mut tries = Vec::from_iter(
+            entries.flat_map(|(id, entry)| entry.tries.iter().map(move |it| (id, &entry.wish, it))),
+        );
+        tries.sort_by_key(|(.., it)| it.start);
+        tries.into_iter().try_for_each(|(id, wish, it)| {
+            let [start, end] = [it.start, it.end].map(|it| it.as_micros() / 1000);
+            let degraded = if it.is_degraded { ", degraded" } else { "" };
+            writeln!(
+                f,
+                "  {start} to {end} ms, in data center {}: #{id} {wish:?} got {:?}{degraded}",
+                it.dc, it.answer
+            )
+        })
+    }
+}

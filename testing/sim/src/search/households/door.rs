@@ -1,0 +1,205 @@
+//! Stands for a node's front door, for one attempt at a client's request.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use cartwheel_causal::{Row, Terms, Timestamp};
+use cartwheel_protocol::errands::merge::{self, Inexact};
+use cartwheel_protocol::errands::take::removal;
+use cartwheel_protocol::{
+    Deadline, Edit, Evidence, Found, InTurn, Level, Read, Refusal, Reply, Request, Saved, Time,
+    Write,
+};
+use cartwheel_ring::Key;
+
+use crate::search::tasks::Link;
+use crate::{Host, Shape};
+
+pub enum Failure {
+    Refused,
+    /// The client has given up, and the attempt stops wherever it is.
+    Unanswered,
+}
+
+impl From<Inexact> for Failure {
+    fn from(_: Inexact) -> Self {
+        Self::Refused
+    }
+}
+
+impl From<Refusal> for Failure {
+    fn from(_: Refusal) -> Self {
+        Self::Refused
+    }
+}
+
+pub struct Door {
+    link: Link,
+    host: Host,
+    shape: Shape,
+    gives_up: Time,
+    /// The true time, and what the node's wall clock says.
+    clocks: Cell<(Time, Duration)>,
+    /// Whether any of its reads or writes was.
+    pub is_degraded: Cell<bool>,
+}
+
+async fn clocks(link: &Link, host: Host) -> (Time, Duration) {
+    link.with(move |world| (world.cluster.now(), world.cluster.wall_clock(host)))
+        .await
+}
+
+impl Door {
+    pub async fn open(link: Link, host: Host, patience: Duration) -> Self {
+        let clocks = clocks(&link, host).await;
+        Self {
+            shape: link.with(|world| world.cluster.shape().clone()).await,
+            link,
+            host,
+            gives_up: clocks.0 + patience,
+            clocks: clocks.into(),
+            is_degraded: false.into(),
+        }
+    }
+
+    async fn call(&self, mut request: Request) -> Result<Reply, Failure> {
+        let patience = self.gives_up - self.clocks.get().0;
+        if patience.is_zero() {
+            return Err(Failure::Unanswered);
+        }
+        if let Request::Write(write) = &mut request
+            && write.assigns()
+        {
+            write.timestamp = merge::Door::timestamp(self);
+        }
+        let reply = self.link.call(self.host, request, patience).await;
+        self.clocks.set(clocks(&self.link, self.host).await);
+        if let Some(
+            Reply::Found(Found { degraded: true, .. }) | Reply::Saved(Saved { degraded: true, .. }),
+        ) = reply
+        {
+            self.is_degraded.set(true);
+        }
+        reply.ok_or(Failure::Unanswered)
+    }
+
+    async fn read(&self, read: Read) -> Result<Found, Failure> {
+        let evidence = Evidence::Clocks;
+        match self.call(Request::Read(Read { evidence, ..read })).await? {
+            Reply::Found(found) => Ok(found),
+            _ => Err(Failure::Refused),
+        }
+    }
+
+    pub async fn save(&self, write: Write) -> Result<Saved, Failure> {
+        match self.call(Request::Write(write)).await? {
+            Reply::Saved(saved) => Ok(saved),
+            _ => Err(Failure::Refused),
+        }
+    }
+
+    pub async fn expire(&self, cart: &Key, lifetime: Duration) -> Result<(), Failure> {
+        let found = self.read(Read::of(cart.clone())).await?;
+        let change = (found.moment).assigning(Deadline::after(lifetime, found.moment.clocks));
+        let write = Write {
+            context: Some(found.context()),
+            ..Write::of(cart.clone(), Edit::Cart(vec![change]))
+        };
+        self.save(write).await.map(drop)
+    }
+
+    /// `job` names this attempt to the key's home. It is refused rather than go out of turn.
+    pub async fn take(
+        &self,
+        cart: &Key,
+        request: &[u8; 16],
+        strict: bool,
+        job: u64,
+    ) -> Result<Row, Failure> {
+        let read = Read {
+            strict,
+            is_for_edit: true,
+            ..Read::of(cart.clone())
+        };
+        let mut found = self.read(read.clone()).await?;
+        for times_overtaken in (0..).map_while(InTurn::insisting) {
+            let (lines, mut write) =
+                removal(cart.clone(), &found, request, merge::Door::timestamp(self));
+            write.turn = found.basis.map(|basis| InTurn {
+                job,
+                times_overtaken,
+                basis,
+            });
+            write.takes_turn = true;
+            found = match self.call(Request::Write(write)).await? {
+                Reply::Found(newer) => newer,
+                Reply::Refused(Refusal::OnlyDegraded | Refusal::Unavailable) => {
+                    self.read(read.clone()).await?
+                }
+                Reply::Saved(_) => return Ok(lines),
+                _ => break,
+            };
+        }
+        Err(Failure::Refused)
+    }
+}
+
+/// As over HTTP, where a connection's earlier writes count for nothing, and with no limit on memory.
+impl merge::Door for Door {
+    type Failure = Failure;
+    type Permit = ();
+    type OwnWrites = ();
+    const SMALL_ROW_BYTES: usize = usize::MAX;
+
+    fn level(&self) -> Level {
+        self.shape.level
+    }
+
+    fn replicas(&self) -> usize {
+        3 * self.shape.replicas_per_dc
+    }
+
+    fn max_cart_bytes(&self) -> usize {
+        self.shape.max_cart_bytes
+    }
+
+    fn timestamp(&self) -> Timestamp {
+        Timestamp(self.clocks.get().1.as_millis() as u64)
+    }
+
+    async fn read_guest(&self, read: Read, _: Option<usize>) -> Result<(Found, ()), Failure> {
+        Ok((self.read(read).await?, ()))
+    }
+
+    async fn read_shopper(&self, read: Read) -> Option<Reply> {
+        self.call(Request::Read(read)).await.ok()
+    }
+
+    async fn write(&self, write: Write) -> Result<Saved, Failure> {
+        self.save(write).await
+    }
+
+    fn is_refusal(failure: &Failure) -> bool {
+        matches!(failure, Failure::Refused)
+    }
+
+    fn ensure_client_is_present(&self, _: &Row) -> Result<(), Failure> {
+        Ok(())
+    }
+
+    fn check_movable(_: &Row, _: &Terms) -> Result<(), Failure> {
+        Ok(())
+    }
+
+    fn own_writes_so_far(&self, _: &Key) {}
+
+    fn ensure_seen_in(&self, (): &(), _: &Row) -> Result<(), Failure> {
+        Ok(())
+    }
+
+    fn are_all_own_writes_in(&self, _: &Key, _: &Row) -> bool {
+        true
+    }
+
+    fn remember(&self, _: &Key, _: &mut Saved) {}
+}
