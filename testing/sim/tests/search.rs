@@ -5,8 +5,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cartwheel_sim::search::{
-    FIRST_EXPIRY_SEED, FIRST_FULL_CART_SEED, FIRST_LARGE_SEED, FIRST_OLD_CONTEXT_SEED,
-    FIRST_OUTAGE_SEED, FIRST_RENEWAL_SEED, FIRST_REVERT_SEED, Report, run, search,
+    FIRST_EXPIRY_SEED, FIRST_FULL_CART_SEED, FIRST_LARGE_SEED, FIRST_MERGE_SEED,
+    FIRST_OLD_CONTEXT_SEED, FIRST_OUTAGE_SEED, FIRST_RENEWAL_SEED, FIRST_REVERT_SEED, Report, run,
+    search,
 };
 
 #[global_allocator]
@@ -206,6 +207,21 @@ fn machines_that_are_reverted_at_any_moment_issue_no_dot_twice() {
 }
 
 #[test]
+fn merges_and_checkouts_leave_each_unit_in_one_place() {
+    let report = check(FIRST_MERGE_SEED..FIRST_MERGE_SEED + 400);
+    for (path, runs) in [
+        ("unit in one place", 380),
+        ("unit expired", 100),
+        ("partition", 50),
+    ] {
+        assert!(
+            report.runs_reaching(path) >= runs,
+            "the search no longer reaches {path}\n{report}"
+        );
+    }
+}
+
+#[test]
 fn a_seed_always_gives_the_same_run() {
     let fingerprints = || {
         (0..20)
@@ -218,4 +234,29 @@ fn a_seed_always_gives_the_same_run() {
     );
     assert_eq!(first, second);
     assert_ne!(first[0], first[1]);
+}
+
+mod known_issues {
+    use cartwheel_sim::KnownIssue;
+
+    use super::*;
+
+    /// Each shows in over one run of a hundred.
+    fn assert_no_household_meets(issue: KnownIssue) {
+        let is_met = |report: &Report| report.known_issues.contains_key(&issue);
+        let report = search(FIRST_MERGE_SEED..FIRST_MERGE_SEED + 1500, 1, is_met);
+        assert!(!is_met(&report), "{issue}");
+    }
+
+    #[test]
+    #[should_panic = "a checkout gets lines that a merge is moving"]
+    fn a_checkout_gets_no_line_that_a_merge_is_moving() {
+        assert_no_household_meets(KnownIssue::CheckoutGetsMovingLines);
+    }
+
+    #[test]
+    #[should_panic = "double a line that only one takes for plain"]
+    fn merges_on_other_terms_move_a_line_once() {
+        assert_no_household_meets(KnownIssue::MergesOnOtherTermsDoubleALine);
+    }
 }
