@@ -167,6 +167,7 @@ pub(super) async fn write_and_renew(
     lifetime: When,
 ) -> Result<Receipt, Problem> {
     let (key, w, only_adds) = (write.key.clone(), write.w, write.context.is_none());
+    let is_keyed = write.idempotency_key.is_some();
     let seen = write
         .context
         .as_ref()
@@ -199,22 +200,29 @@ pub(super) async fn write_and_renew(
     let (receipt, saved) = written?;
     let is_repeat = saved.is_retry || earlier_lines.is_some_and(|it| !meets(&saved.delta, &it));
     let renewal = async {
-        let beside = beside.and_then(Result::ok);
-        let (found, began) =
-            match beside.filter(|(found, _)| !is_repeat && found.decoded.key_type().is_some()) {
-                Some((mut found, began)) => {
-                    found.moment.include(&saved.delta);
-                    (found, began)
-                }
-                None => read(saved.token.clone()).await?,
-            };
-        if is_repeat && !may_repeat(&found, &seen.merge(&saved.delta.seen()), lifetime) {
-            return Ok(DeadlineReceipt {
-                expires_at: now_of(&found).expiry_of(Deadline::of(&found.decoded)),
-                ..DeadlineReceipt::of_no_change(&found)
-            });
+        let seen = seen.merge(&saved.delta.seen());
+        let mut beside = (beside.and_then(Result::ok))
+            .filter(|(found, _)| !is_repeat && found.decoded.key_type().is_some());
+        if let Some((found, _)) = &mut beside {
+            found.moment.include(&saved.delta);
         }
-        let basis = (found, began);
+        let basis = match beside {
+            Some(basis) if !is_keyed || may_repeat(&basis.0, &seen, lifetime) => basis,
+            beside => {
+                let after = read(saved.token.clone()).await?;
+                let found = &after.0;
+                if !(is_repeat || is_keyed && is_outdone(&saved.delta, &found.decoded)) {
+                    beside.unwrap_or(after)
+                } else if may_repeat(found, &seen, lifetime) {
+                    after
+                } else {
+                    return Ok(DeadlineReceipt {
+                        expires_at: now_of(found).expiry_of(Deadline::of(&found.decoded)),
+                        ..DeadlineReceipt::of_no_change(found)
+                    });
+                }
+            }
+        };
         save_deadline(
             store,
             reservation,
@@ -251,6 +259,14 @@ fn may_repeat(found: &Found, seen: &Row, lifetime: When) -> bool {
             .expiry_of(deadline)
             .is_some_and(|end| end < now.time_of(lifetime)),
     }
+}
+
+/// Whether the lines that a write has made have twins in this `row`, or have all ended there.
+/// That shows a retry whose home had missed the first attempt.
+fn is_outdone(delta: &Row, row: &Row) -> bool {
+    let lines = lines_of(delta);
+    row.aliased_spans().any(|it| lines.has_seen(it))
+        || !lines.is_empty() && row.key_type().is_some() && !meets(&lines, &lines_of(row))
 }
 
 /// The dots that make a cart exist, as dead.

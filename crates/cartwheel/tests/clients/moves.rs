@@ -173,6 +173,28 @@ fn a_retry_with_expires_in_shortens_no_deadline_and_gives_none_to_a_new_cart() -
     Ok(())
 }
 
+#[test]
+fn a_retry_through_an_owner_that_missed_the_first_attempt_changes_no_deadline() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
+    let body =
+        json!({"changes": [{"op": "add", "item": "mug", "quantity": 1}], "expires_in": 5000});
+    for (key, rest) in [("PERSIST", ""), ("EXPIRE", " 900000"), ("DEL", "")] {
+        cluster.settle()?;
+        cluster.cut_off(&["west-1"])?;
+        post_keyed(http, key, &body)?;
+        redis.say(&format!("{key} {key}{rest}"))?;
+        http.add(key, "pen", 1)?.json()?;
+        let deadline = http.cart(key)?.json()?["expires_at"].take();
+        cluster.heal()?;
+        cluster.wait_for("the retry to be saved", |cluster| {
+            post_keyed(&mut cluster.client("west-1"), key, &body)
+        })?;
+        assert_eq!(http.cart(key)?.json()?["expires_at"], deadline, "{key}");
+    }
+    Ok(())
+}
+
 /// A first attempt with no `expires_in` leaves what one does that stops halfway.
 #[test]
 fn a_retry_saves_the_deadline_that_its_first_attempt_did_not_and_its_token_has_that() -> Result<()>
