@@ -118,22 +118,13 @@ impl Contents {
             || (self.string.is_some() && self.string != earlier.string)
     }
 
-    /// What to export of a key that held this, and then `later`.
-    ///
-    /// A lower quantity, other details or another score may have been renamed onto the key, so they are taken.
-    /// With no gain, a line that is gone stays, since it may have moved to a key that was read before.
-    pub fn revised_by(&self, later: &Self) -> Self {
-        if later.has_gained_on(self) {
-            return later.clone();
-        }
-        let mut revised = self.clone();
-        revised.fields.extend(later.fields.clone());
-        revised.details.extend(later.details.clone());
-        revised.sorted_set.extend(later.sorted_set.clone());
-        if !revised.matches(self) {
-            revised.expires_at = later.expires_at;
-        }
-        revised
+    /// Whether it has a quantity, details or a score that `earlier` lacks. Those may have been renamed onto the key.
+    pub fn has_other_values_than(&self, earlier: &Self) -> bool {
+        let mut both = earlier.clone();
+        both.fields.extend(self.fields.clone());
+        both.details.extend(self.details.clone());
+        both.sorted_set.extend(self.sorted_set.clone());
+        !both.matches(earlier)
     }
 
     fn details_as_text(&self) -> impl Iterator<Item = (&String, &str)> {

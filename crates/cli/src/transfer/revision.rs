@@ -14,7 +14,7 @@ use anyhow::{Result, ensure};
 
 use super::Gauge;
 use super::cluster::{Cluster, Space};
-use super::record::{Name, Record};
+use super::record::{Contents, Name, Record};
 use super::record_file::RecordFile;
 use crate::text::count;
 
@@ -32,6 +32,14 @@ pub struct Revision {
 pub enum Taking {
     Changes,
     OnlyGains,
+}
+
+impl Taking {
+    /// Either read is exported whole. One that has only lost lines is not, since they may have moved to a key that was read before.
+    fn prefers(self, later: &Contents, earlier: &Contents) -> bool {
+        later.has_gained_on(earlier)
+            || (self == Self::Changes && later.has_other_values_than(earlier))
+    }
 }
 
 /// Reads back the `expected` records of the first pass, compares them with the cluster, and writes the export to `out`.
@@ -60,16 +68,10 @@ pub fn revise(
             let new = present.get(&old.name).copied();
             let is_same = new.is_some_and(|it| it.contents.matches(&old.contents));
             revision.changed += usize::from(!is_same);
-            let is_gain = new.is_some_and(|it| it.contents.has_gained_on(&old.contents));
-            let revised = new
-                .filter(|_| is_gain || taking == Taking::Changes)
-                .map(|it| Record {
-                    name: old.name.clone(),
-                    contents: old.contents.revised_by(&it.contents),
-                });
-            let revised = revised.as_ref().unwrap_or(old);
-            revision.may_lack_units |= !is_gain && !revised.contents.matches(&old.contents);
-            write(revised)?;
+            let taken = new.filter(|it| taking.prefers(&it.contents, &old.contents));
+            revision.may_lack_units |=
+                taken.is_some_and(|it| !it.contents.has_gained_on(&old.contents));
+            write(taken.unwrap_or(old))?;
         }
         seen.extend(names.iter().map(hash));
         revision.records += batch.len();
@@ -120,10 +122,18 @@ mod tests {
             (
                 r#""fields":{"mug":"5","pen":"1"}"#,
                 r#""fields":{"mug":"2"}"#,
-                Some(r#""fields":{"mug":"2","pen":"1"}"#),
+                None,
+            ),
+            (
+                r#""fields":{"mug":"5","pen":"1"}"#,
+                r#""fields":{"mug":"5"}"#,
+                Some(r#""fields":{"mug":"5","pen":"1"}"#),
             ),
         ] {
-            let revised = contents(first).revised_by(&contents(second));
+            let revised = match Taking::Changes.prefers(&contents(second), &contents(first)) {
+                true => contents(second),
+                false => contents(first),
+            };
             assert!(
                 revised.matches(&contents(expected.unwrap_or(second))),
                 "{second}"
