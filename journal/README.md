@@ -182,6 +182,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Saved data is lost, or a node is stuck
 
+- [A retry with `expires_in` through a lagging owner made later adds expire](bug-retry-through-a-lagging-owner-expires-adds.md) (fixed): only its home was asked whether it was a retry.
 - [A unit that a removal could not see loses its line's details](bug-unseen-unit-loses-its-details.md) (fixed): the removal's date tells it from a new line.
 - [A retried checkout left a line in no order and no cart](bug-retried-checkout-loses-a-line.md) (fixed): what only some attempts took is put back.
 - [Tidying a guest's cart took the shopper's line](bug-tidying-takes-a-line.md) (fixed, but for wrong clocks and two races): a removal now saves its time.
@@ -265,6 +266,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Wrong answers
 
+- [A removal behind a slow link lost its `expires_in`](bug-slow-removal-drops-its-lifetime.md) (fixed): a slow read passed for a repeat.
+- [An export held carts that had never existed](bug-export-mixes-two-reads.md) (fixed): it laid one read over another.
 - [A renewal that saw no cart cost the cart its deadline](bug-blind-renewal-shakes-a-deadline.md) (fixed).
 - [A merge was refused while its connection wrote to the guest](bug-merge-refused-on-a-shared-connection.md) (fixed): it now looks only for writes from before it began.
 - [Two checkouts both got the cart as its owner changed](bug-two-keepers-in-a-move.md) (fixed): the former keeper hands its turns over.

@@ -9,7 +9,7 @@
 **Cause.** Only the changes carried the key. The deadline was always read afresh and replaced.
 
 **Fix.** A saved write says whether its home had stored an earlier attempt. Such a repeat only lengthens a deadline, or gives one to a cart that still has a line which the write made or saw. So it still completes an attempt that stopped halfway.
-A write that only removes has no receipt. It counts as a repeat if a read before it shows none of the lines that it ends, or takes over 0.5 s. That read is the cost, and a retried add makes one more too.
+A write that only removes has no receipt. It counts as a repeat if a read before it shows none of the lines that it ends, or [fails](bug-slow-removal-drops-its-lifetime.md). That read is the cost, and a retried add makes one more too.
 The lifetime is still no part of what a key stands for: that would refuse retries across the upgrade.
 
 **Test.** `a_retry_with_expires_in_shortens_no_deadline_and_gives_none_to_a_new_cart`.

@@ -4,7 +4,7 @@
 //! as it is by then, and no idempotency key can make it count once.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::Json;
 use axum::extract::{Request, State};
@@ -17,7 +17,6 @@ use cartwheel_ring::{Key, Space};
 use futures_util::TryFutureExt;
 use futures_util::future::OptionFuture;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use super::extract::{self, IDEMPOTENCY_KEY, Query, key_in};
@@ -27,9 +26,6 @@ use crate::check::Wrong;
 use crate::lifetime::{check_renewal, now_of};
 use crate::listener::Shared;
 use crate::store::{Failure, Store};
-
-/// How long a removal waits for the read that tells whether it is a repeat.
-const PATIENCE: Duration = Duration::from_millis(500);
 
 /// When a cart is to expire. A time that has passed deletes it.
 #[derive(Deserialize, ToSchema)]
@@ -188,12 +184,10 @@ pub(super) async fn write_and_renew(
             .map_ok(move |found| (found, began))
     };
     // A write that only removes has no receipt, so only an earlier read can tell that it is a repeat.
-    let earlier =
-        OptionFuture::from(only_removes(&write).then(|| timeout(PATIENCE, read(Row::default()))));
-    let earlier_lines = earlier.await.map(|outcome| match outcome {
-        Ok(Ok((found, _))) => lines_of(&found.decoded),
-        _ => Row::default(),
-    });
+    let earlier = OptionFuture::from(only_removes(&write).then(|| read(Row::default()))).await;
+    let is_in_doubt = earlier.as_ref().is_some_and(Result::is_err);
+    let earlier_lines =
+        earlier.map(|it| it.map_or_else(|_| Row::default(), |(found, _)| lines_of(&found.decoded)));
     // A read beside an add saves a round trip, and is in time for the old deadline if the add was.
     let beside = OptionFuture::from(only_adds.then(|| read(Row::default())));
     let (beside, written) = tokio::join!(beside, Receipt::of(store, reservation.client(), write));
@@ -238,7 +232,7 @@ pub(super) async fn write_and_renew(
         Ok(renewed) => Ok(Receipt {
             token: renewed.token.unwrap_or(receipt.token),
             expires_at: renewed.expires_at,
-            degraded: receipt.degraded || renewed.degraded,
+            degraded: receipt.degraded || renewed.degraded || is_in_doubt,
             ..receipt
         }),
         Err(failure) => Err(Problem::new(

@@ -1,5 +1,7 @@
 //! A merge's terms, a write that renews its cart, and a read of many carts.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use cartwheel_harness::Client;
 use serde_json::{Value, json};
@@ -192,6 +194,21 @@ fn a_retry_through_an_owner_that_missed_the_first_attempt_changes_no_deadline() 
         })?;
         assert_eq!(http.cart(key)?.json()?["expires_at"], deadline, "{key}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_removal_behind_a_slow_link_shortens_its_carts_deadline() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
+    redis.pipeline(&["HSET ada mug 1 hat 1", "EXPIRE ada 900000"])?;
+    let context = http.cart("ada")?.json()?["context"].take();
+    cluster.slow_down(&[NODE], Duration::from_millis(600))?;
+    let changes = json!([{"op": "remove", "item": "mug"}]);
+    let body = json!({"changes": changes, "context": context, "expires_in": 5000});
+    assert_eq!(post(http, "/v1/carts/ada", body)?.0, 200);
+    let left: i64 = redis.say("TTL ada")?[1..].parse()?;
+    assert!((1..=5000).contains(&left), "it has {left} s");
     Ok(())
 }
 
