@@ -30,6 +30,9 @@ const REST: Duration = Duration::from_secs(1);
 pub(crate) struct Duties {
     members_digest: u64,
     stores: bool,
+    /// See [`Node::quorums`].
+    #[serde(default)]
+    quorums: (usize, usize),
     votes: Vec<u16>,
     covers: Vec<u16>,
     /// See [`Node::partitions_in_care`].
@@ -50,6 +53,7 @@ impl Duties {
         Self {
             members_digest: node.members().digest(),
             stores: status.disk_works && !status.disk_is_full && !disk_hangs,
+            quorums: node.quorums(),
             votes: votes().map(|it| it.0).collect(),
             covers: covers.map(|it| it.0).collect(),
             takes_care_of: in_care.map(|it| it.0).collect(),
@@ -166,6 +170,8 @@ fn judge(
 ) -> CanStop {
     let ring = Ring::new(layout, members);
     let staying = |id: &NodeId| replies.get(id).filter(|_| !stopping.contains(id));
+    let in_use = replies.keys().filter_map(staying).map(|it| it.quorums);
+    let (r, w) = in_use.fold((r, w), |(r, w), it| (r.max(it.0), w.max(it.1)));
     let does = |id: &NodeId, duty: fn(&Duties) -> &[u16], partition: Partition| {
         staying(id).is_some_and(|it| {
             it.members_digest == members.digest() && duty(it).binary_search(&partition.0).is_ok()
@@ -334,6 +340,7 @@ mod tests {
                     .filter(|it| ring.owners(Partition(*it)).contains(&id))
                     .collect(),
                 covers: Vec::new(),
+                quorums: (0, 0),
                 takes_care_of: Vec::new(),
                 owes: BTreeSet::new(),
             };
@@ -362,6 +369,13 @@ mod tests {
         assert!(cluster.ask("a0").can_stop && !cluster.ask("a0,b0").can_stop);
         let answer = cluster.ask("a1,b2");
         assert!(!answer.can_stop && !answer.is_final);
+    }
+
+    #[test]
+    fn the_quorums_that_count_are_those_that_the_other_members_use() {
+        let mut cluster = Cluster::new();
+        cluster.duties("b1").quorums = (3, 2);
+        assert!(!cluster.ask("a0").can_stop && cluster.ask("b1").can_stop);
     }
 
     #[test]

@@ -36,6 +36,11 @@ impl Node {
         self.gossip.closed_ports.includes(&self.local, member)
     }
 
+    /// The R and W that it uses, which are higher than its file's while the members' files differ.
+    pub fn quorums(&self) -> (usize, usize) {
+        (self.local.settings.r, self.local.settings.w)
+    }
+
     pub fn feed(&self) -> &FeedLog {
         &self.local.store.feed
     }

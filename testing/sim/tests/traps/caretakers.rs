@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cartwheel_checker::{Read, Request};
 use cartwheel_protocol::{Kind, List, Place};
 use cartwheel_ring::{Key, Partition, Space};
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Host, Item, Shape, add, cart, millis, remove, seconds};
 
 use crate::expiry::mug_for;
 
@@ -293,6 +293,25 @@ fn leaves_in_several_data_centers_stop_no_listing() {
     assert_scans_go_on(&mut cluster, &keys);
     cluster.release();
     cluster.finish();
+}
+
+/// The partitions that were empty have moved, though their previous owners have yet to let go. They share pages with the others.
+#[test]
+fn a_caretaker_lists_no_partition_in_which_it_has_been_relieved() {
+    let (mut cluster, _) = stocked(Shape::default());
+    let ends_a_move = |it: &Item| it.answers_pull() || it.releases();
+    cluster.hold(ends_a_move);
+    let joiners = [0, 1].map(|dc| cluster.join_with_care(dc));
+    cluster.run_for(seconds(4));
+    let third = Vec::from_iter(cluster.hosts().filter(|it| cluster.dc(*it) == 2));
+    cluster.hold(move |it| ends_a_move(it) || third.contains(&it.to) && it.may_bring_write());
+    let mut new = Vec::from_iter((0..400).map(|number| cart(&format!("new {number}"))));
+    new.retain(|key| joiners.iter().all(|it| votes(&cluster, *it, key)));
+    assert!(!new.is_empty());
+    let writes = Vec::from_iter(new.iter().map(|it| cluster.begin(A, it, add("pen", 1))));
+    writes.into_iter().for_each(|it| _ = cluster.wait(it));
+    let found = scan(&mut cluster);
+    assert!(new.iter().all(|it| found.contains_key(it)));
 }
 
 mod known_issues {

@@ -57,3 +57,32 @@ fn reads_meet_writes_at_every_step_of_a_change_of_quorums() {
         }
     }
 }
+
+#[test]
+fn the_file_of_a_member_that_is_down_makes_nobody_refuse() {
+    for (r, w) in [(1, 3), (3, 1)] {
+        let shape = Shape {
+            nodes_per_dc: 1,
+            watches_disks: false,
+            ..Shape::default()
+        };
+        let mut cluster = Cluster::settled(shape, 0);
+        cluster.edit_quorums(r, w);
+        cluster.restart(2);
+        cluster.settle();
+        cluster.pause(2);
+        cluster.run_for(seconds(12));
+        let add = Edit::Cart(vec![Change::Add {
+            field: b"mug"[..].into(),
+            quantity: 1,
+        }]);
+        let saved = cluster.ask_unrecorded(0, Request::Write(Write::of(cart("k"), add)));
+        assert!(matches!(saved, Some(Reply::Saved(_))), "{saved:?}");
+        let found = cluster.ask_unrecorded(0, Request::Read(Read::of(cart("k"))));
+        assert!(matches!(found, Some(Reply::Found(it)) if !it.degraded));
+
+        cluster.resume(2);
+        cluster.run_for(seconds(2));
+        assert_eq!(cluster.node(0).unwrap().quorums(), (r.max(2), w.max(2)));
+    }
+}

@@ -740,11 +740,13 @@ impl Peers {
         if before != Standing::Silent && link == Standing::Silent {
             peer.silent_since = now;
             self.silent.insert(node);
+            self.quorums.review(node);
             self.excuse_from_roll(node);
         } else if before == Standing::Silent && link != Standing::Silent {
             peer.debts.excuse(now);
             peer.silence_ended = Some(now);
             self.silent.remove(&node);
+            self.quorums.review(node);
             // All that waits for the others would cross a healed cut at once.
             if !self.is_large() {
                 // Reads take detours for as long as only some links are back.

@@ -2,6 +2,8 @@
 //!
 //! A node whose file does not have the defaults says so whenever it calls a member or answers a call. Each then uses the least R that
 //! meets every member's W, and the least W that meets every member's R.
+//!
+//! A silent member raises them no higher than the defaults. That will do, since it does as much for this node.
 
 use cartwheel_ring::NodeId;
 use serde::{Deserialize, Serialize};
@@ -29,6 +31,11 @@ pub(super) struct KnownQuorums {
 }
 
 impl KnownQuorums {
+    /// It has fallen silent, or is so no longer.
+    pub fn review(&mut self, node: NodeId) {
+        self.has_news |= self.theirs.contains_key(&node);
+    }
+
     pub fn forget(&mut self, node: NodeId) {
         self.has_news |= self.theirs.remove(&node).is_some();
     }
@@ -91,9 +98,13 @@ impl Peers {
         }
         let Quorums { mut r, mut w } = known.own;
         known.has_news = false;
-        for theirs in known.theirs.values().map(|(_, it)| *it).filter(overlap) {
-            r = r.max((n + 1).saturating_sub(theirs.w));
-            w = w.max((n + 1).saturating_sub(theirs.r));
+        for (node, (_, theirs)) in known.theirs.iter().filter(|(_, (_, it))| overlap(it)) {
+            let most = match self.silent.contains(node) {
+                true => known.defaults,
+                false => Quorums { r: n, w: n },
+            };
+            r = r.max((n + 1).saturating_sub(theirs.w).min(most.r));
+            w = w.max((n + 1).saturating_sub(theirs.r).min(most.w));
         }
         (settings.r, settings.w) = (r, w);
     }

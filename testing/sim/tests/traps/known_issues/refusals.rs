@@ -285,7 +285,7 @@ fn a_node_that_has_just_started_on_an_empty_disk_takes_a_degraded_write_in_time(
 
 #[test]
 #[should_panic = "the join hangs"]
-fn a_join_ends_after_a_power_cut_although_a_stranger_stays_dead_and_another_leaves() {
+fn a_join_ends_after_a_power_cut_although_one_stranger_leaves_and_another_stays_dead() {
     crate::newcomers::cut_the_power_in_a_join(|cluster, key| {
         let leaver = crate::neighbours(cluster, cluster.owners(key)[2])[0];
         assert!(cluster.leave(leaver, leaver));
