@@ -7,7 +7,7 @@ The store has changed a great deal since: it [lost a quarter](../cost-of-correct
 read each figure as a fact about the commit beside it. The targets are in [the contract](../starting-design.md), and misses are
 in bold. No benchmark below gave a wrong answer or lost a saved write, but for the overload of 600 nodes, whose audit found 316 carts wrong while hints drained.
 
-[The checks of the promises](promise-checks.md), which inject faults, did find wrong answers. They have a page of their own, and so has [what the fixes cost](cost-of-the-fixes.md).
+[The checks of the promises](promise-checks.md), which inject faults, did find wrong answers. They have a page of their own, and so have [what the fixes cost](cost-of-the-fixes.md) and [routine changes under load](routine-changes.md).
 
 ## Since version 0.1
 
