@@ -8,12 +8,12 @@ use cartwheel_wire::Time;
 
 use crate::credit::Credit;
 use crate::meters::{Counters, Gauges};
-use crate::packet::{Packet, Track, weight};
+use crate::packet::{Packet, Track, Way, weight};
 use crate::path::Verdict;
 use crate::peer::{Flush, Peer};
 use crate::queue::{Backlog, Delivery, Queue};
 use crate::ration::Ration;
-use crate::timing::SILENT;
+use crate::timing::{KNOCK, SILENT};
 
 /// So many peers can be asked something ten times a second, by every node at once, without filling a link.
 pub const HANDFUL: usize = 25;
@@ -203,6 +203,11 @@ impl Channel {
         (self.peers.get(&peer)).map_or(Verdict::Prompt, |peer| peer.verdict)
     }
 
+    /// Whether the peer answers by stream, and no datagram.
+    pub fn answers_only_by_stream(&self, peer: NodeId) -> bool {
+        (self.peers.get(&peer)).is_some_and(|it| it.is_deaf() && it.verdict != Verdict::Silent)
+    }
+
     /// Since when the peer could have taken more of a track, and has not.
     pub fn stalled_since(&self, peer: NodeId, track: Track) -> Option<Time> {
         let peer = self.peers.get(&peer)?;
@@ -311,6 +316,16 @@ impl Channel {
         self.ration.is_congested(now)
     }
 
+    /// Whether peers have kept coming and going, as behind a link that stays full. All upkeep should then be slower.
+    pub fn is_strained(&self, now: Time) -> bool {
+        self.ration.is_strained(now)
+    }
+
+    /// Something else than the channel has shown that the link to a peer may be full.
+    pub fn note_symptom(&mut self, peer: NodeId, now: Time) {
+        self.ration.note_symptom(peer, now);
+    }
+
     pub fn counters(&self) -> Counters {
         self.counters
     }
@@ -359,6 +374,9 @@ impl Channel {
         self.events.extend(events.into_iter().flatten());
 
         let peer = self.peers.get_mut(&from).expect("it has just changed");
+        if peer.paths.quick_way() != Way::Datagram && received.round_trip > Some(KNOCK) {
+            self.ration.note_symptom(from, now);
+        }
         for frame in received.frames {
             let session = peer.session.as_mut().expect("frames come in one");
             if !session.lacks(way.track(), &frame) {
@@ -429,8 +447,11 @@ impl Channel {
             peer.timer = None;
             to_flush.extend((!peer.is_listed_for_flush).then_some(id));
         }
-        self.ration
-            .count_peers(self.gauges.peers, self.gauges.silent_peers);
+        self.ration.count_peers(
+            self.gauges.peers,
+            self.gauges.silent_peers,
+            self.gauges.deaf_peers,
+        );
         let backlog = Backlog {
             wait: self.queue.wait(),
             has_room: self.gauges.inbound_bytes < MAX_INBOUND_WEIGHT || self.queue.is_empty(),
@@ -455,6 +476,9 @@ impl Channel {
             self.gauges.replace(before, Gauges::of(peer));
             if peer.verdict != verdict {
                 self.events.push_back((id, Event::Judged(peer.verdict)));
+                if peer.verdict == Verdict::Silent && peer.paths.has_relapsed() {
+                    self.ration.note_symptom(id, now);
+                }
             }
             // A timer that fires too soon does no harm, and is cheaper than moving it in every turn.
             if let Some(at) = peer.deadline(pace)

@@ -35,6 +35,7 @@ mod queue;
 mod ration;
 mod session;
 mod sparse;
+mod strain;
 mod timing;
 
 pub use channel::{Channel, Event, Fate, HANDFUL, Memory, Position, Reverted, SessionId};
@@ -42,4 +43,4 @@ pub use meters::{Counters, Gauges};
 pub use packet::{Packet, SMALL_ITEM_BYTES, Track, Way};
 pub use path::Verdict;
 pub use queue::Delivery;
-pub use timing::{PROBE_IN_A_CROWD, SILENT};
+pub use timing::{PROBE_IN_A_CROWD, RELAPSE_WITHIN, SILENT};

@@ -24,6 +24,8 @@ pub struct Gauges {
     pub peers: usize,
     pub late_peers: usize,
     pub silent_peers: usize,
+    /// Those, and the ones that answer only by stream.
+    pub deaf_peers: usize,
     /// Waiting to be sent or acknowledged.
     pub outbound_bytes: usize,
     /// Waiting for earlier frames, or for the node.
@@ -37,6 +39,7 @@ impl Gauges {
             peers: 1,
             late_peers: (peer.verdict == Verdict::Late).into(),
             silent_peers: (peer.verdict == Verdict::Silent).into(),
+            deaf_peers: peer.is_deaf().into(),
             outbound_bytes: peer.outbound_weight(),
             inbound_bytes: peer.early_weight(),
         }
@@ -46,6 +49,7 @@ impl Gauges {
         self.peers = self.peers - old.peers + new.peers;
         self.late_peers = self.late_peers - old.late_peers + new.late_peers;
         self.silent_peers = self.silent_peers - old.silent_peers + new.silent_peers;
+        self.deaf_peers = self.deaf_peers - old.deaf_peers + new.deaf_peers;
         self.outbound_bytes = self.outbound_bytes - old.outbound_bytes + new.outbound_bytes;
         self.inbound_bytes = self.inbound_bytes - old.inbound_bytes + new.inbound_bytes;
     }

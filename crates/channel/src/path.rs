@@ -10,7 +10,7 @@ use crate::packet::{Answer, Echo, Way};
 use crate::sparse::{Blank, Sparse};
 use crate::timing::{
     ACKNOWLEDGEMENT, BACKGROUND_PROBE, FIRST_ROUND_TRIP, JITTER, KNOCK, KNOCK_IN_SILENCE, LATE,
-    PROBE, PROBE_IN_SILENCE, SILENT,
+    PROBE, PROBE_IN_SILENCE, RELAPSE_WITHIN, SILENT,
 };
 
 /// However slow its last answer was, a peer's patience has room for so many.
@@ -87,6 +87,11 @@ impl Paths {
                 self.paths[way as usize].silence += now - self.fell_silent;
             }
         }
+    }
+
+    /// Whether it fell silent soon after it had last come back.
+    pub fn has_relapsed(&self) -> bool {
+        self.returned > Time::default() && self.fell_silent - self.returned < RELAPSE_WITHIN
     }
 
     /// The last datagram was a call, so its loss is not held against the peer.

@@ -5,12 +5,14 @@
 
 use std::time::Duration;
 
+use cartwheel_ring::NodeId;
 use cartwheel_wire::Time;
 
 use crate::channel::HANDFUL;
+use crate::strain::Strain;
 use crate::timing::{
     CONGESTION_MEMORY, PROBE, PROBE_BEYOND_A_CUT, PROBE_COST, PROBE_IN_A_CROWD, PROBE_IN_SILENCE,
-    PROBE_SPACING, REST,
+    PROBE_SPACING, PROBE_UNDER_STRAIN, REST,
 };
 
 /// So many probes at once make no debt.
@@ -29,8 +31,10 @@ pub(crate) struct Ration {
     congested: Option<Time>,
     peers: usize,
     silent_peers: usize,
+    deaf_peers: usize,
     /// All of its peers have been silent, and many still are.
     was_alone: bool,
+    strain: Strain,
 }
 
 /// The pauses between the probes of one peer, just now.
@@ -40,6 +44,8 @@ pub(crate) struct Pace {
     pub always: Duration,
     /// The shortest and the longest if it is silent, and neither it nor this node has had anything new to say.
     pub in_silence: (Duration, Duration),
+    /// While the node is strained: the shortest if it is silent, whatever there is to say, and when to look at that again.
+    pub under_strain: Option<(Duration, Time)>,
 }
 
 impl Ration {
@@ -74,13 +80,22 @@ impl Ration {
             .is_some_and(|at| now - at < CONGESTION_MEMORY)
     }
 
+    pub fn note_symptom(&mut self, peer: NodeId, now: Time) {
+        self.strain.note_symptom(peer, now);
+    }
+
+    /// A handful of peers get their work done at the usual pace, and find each other's faults sooner.
+    pub fn is_strained(&self, now: Time) -> bool {
+        self.peers > HANDFUL && self.strain.is_high(now)
+    }
+
     /// Losses on a full link are no reason to send everything twice.
     pub fn allows_repeats(&self, now: Time) -> bool {
         self.congested.is_none_or(|at| now - at >= REST)
     }
 
-    pub fn count_peers(&mut self, all: usize, silent: usize) {
-        (self.peers, self.silent_peers) = (all, silent);
+    pub fn count_peers(&mut self, all: usize, silent: usize, deaf: usize) {
+        (self.peers, self.silent_peers, self.deaf_peers) = (all, silent, deaf);
         self.was_alone = silent > HANDFUL && (self.was_alone || silent == all);
     }
 
@@ -95,9 +110,12 @@ impl Ration {
             // One node that comes back by itself fills no link.
             (true, false) => (PROBE_IN_SILENCE, PROBE_IN_SILENCE),
         };
+        let is_strained = self.is_strained(now);
+        let shared = staggered(PROBE_UNDER_STRAIN * self.deaf_peers.max(1) as u32);
         Pace {
             always: staggered(self.spent_until - (now + PROBE_COST * BURST)),
             in_silence,
+            under_strain: is_strained.then_some((shared, now + PROBE_IN_SILENCE)),
         }
     }
 }

@@ -47,3 +47,13 @@ pub const KNOCK: Duration = millis(400);
 pub const KNOCK_IN_SILENCE: Duration = millis(30_000);
 /// The longest between those on a background stream, until the peer is silent.
 pub const BACKGROUND_PROBE: Duration = millis(5000);
+/// A peer that falls silent within this time of coming back has relapsed.
+pub const RELAPSE_WITHIN: Duration = millis(30_000);
+/// Symptoms count once in the first of these, and add the second to a node's strain. That drains as time passes.
+pub const SYMPTOMS_PAUSE: Duration = millis(3000);
+pub const SYMPTOMS_WEIGHT: Duration = millis(15_000);
+/// Above the first of these the node is strained, which takes 15 s at the least. It stays so for no longer than the second.
+pub const STRAIN_BEGINS: Duration = millis(70_000);
+pub const STRAIN_MEMORY: Duration = millis(60_000);
+/// A strained node probes one of all the peers that answer no datagram in this time.
+pub const PROBE_UNDER_STRAIN: Duration = millis(1000);

@@ -102,6 +102,11 @@ impl Peer {
         self.tracks.used().map(Outbound::weight).sum()
     }
 
+    /// Whether it answers no datagram.
+    pub fn is_deaf(&self) -> bool {
+        self.verdict == Verdict::Silent || self.paths.quick_way() != Way::Datagram
+    }
+
     pub fn early_weight(&self) -> usize {
         self.session.as_ref().map_or(0, Session::early_weight)
     }

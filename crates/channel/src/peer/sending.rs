@@ -80,11 +80,12 @@ impl Peer {
             Verdict::Silent => None,
         };
         let quick = self.track(Track::Quick);
+        let review = pace.under_strain.map(|(_, review)| review);
         let frames = [quick.next_repeat(), quick.next_new()];
         let by_way = |way| [self.next_probe(way, pace), self.answer_by(way)];
         (self.ways().flat_map(by_way))
             .chain(frames.into_iter().filter(|_| self.can_send_frames()))
-            .chain([verdict])
+            .chain([verdict, review.filter(|_| self.is_deaf())])
             .flatten()
             .min()
     }
@@ -155,6 +156,7 @@ impl Peer {
                 true => (Duration::ZERO, PROBE),
                 false => pace.in_silence,
             };
+            let least = pace.under_strain.map_or(least, |(shared, _)| shared);
             let is_bypassed = way == Way::Datagram && paths.quick_way() != way;
             let is_silent = self.verdict == Verdict::Silent || is_bypassed;
             let least = rationed.max(match is_silent {

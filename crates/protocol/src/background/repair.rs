@@ -53,7 +53,7 @@ impl Repair {
                 (pair.due, pair.glance) = (now, Some((None, now)));
             }
             if is_ordered || is_time(pair.due) {
-                pair.due = (pair.due + interval).max(now);
+                pair.due = (pair.due + local.peers.stretched(interval)).max(now);
                 let glance = RepairMessage::Glance {
                     members: self.members,
                     shared: sum(local, &pair.shared),

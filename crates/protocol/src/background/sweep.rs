@@ -16,7 +16,7 @@ use cartwheel_ring::{Key, NodeId};
 use crate::Time;
 use crate::expiry::Asked;
 use crate::local::Local;
-use crate::membership::ping;
+use crate::membership::{ping, ping_by_stream};
 use crate::pacing::pacer::cost;
 use crate::readiness::Readiness;
 use crate::store::{Due, DueCursor, Hold, StoreUnavailable, read_all};
@@ -33,6 +33,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// from [`LEAST_REST`] up to [`PATIENCE`].
 const REST_FACTOR: u32 = 3;
 const LEAST_REST: Duration = Duration::from_millis(500);
+/// Between pings by stream. A full link drops none of those.
+const STREAM_PING_PAUSE: Duration = Duration::from_secs(2);
 
 /// The background work of sweeping.
 pub(super) struct Sweeper {
@@ -47,6 +49,8 @@ pub(super) struct Sweeper {
     horizon: Timestamp,
     /// Counts the members that have had their turn to be pinged.
     turn: usize,
+    /// The last member that was pinged by stream, and when the next may be.
+    by_stream: (NodeId, Time),
 }
 
 /// One walk through the entries that are due.
@@ -74,6 +78,7 @@ impl Default for Sweeper {
             passed: None,
             horizon: Timestamp(0),
             turn: 0,
+            by_stream: (NodeId(0), Time::default()),
         }
     }
 }
@@ -104,6 +109,24 @@ impl Sweeper {
             && (earliest < agreed || !local.horizon.can_spare(member))
         {
             ping(local, member);
+        }
+        if local.now >= self.by_stream.1 {
+            self.ping_past_lost_datagrams(local, earliest);
+        }
+    }
+
+    /// Pings the next member that is in the way of the `earliest` deadline, and answers no datagram.
+    fn ping_past_lost_datagrams(&mut self, local: &mut Local, earliest: Timestamp) {
+        let last = self.by_stream.0;
+        let is_due = |member: &NodeId| {
+            local.peers.channel.answers_only_by_stream(*member)
+                && local.horizon.of(*member) <= earliest
+        };
+        let due = local.view.present().iter().copied().filter(is_due);
+        let next = due.min_by_key(|member| (*member <= last, *member));
+        self.by_stream = (next.unwrap_or(last), local.now + STREAM_PING_PAUSE);
+        if let Some(member) = next {
+            ping_by_stream(local, member);
         }
     }
 

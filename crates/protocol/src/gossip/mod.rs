@@ -101,6 +101,8 @@ pub(crate) struct Gossip {
     rumour: Vec<NodeId>,
     changed: Time,
     next_ping: Time,
+    /// How many more members it may check on because others cannot reach them. Each pong names more, so this rises only with time.
+    hearsay_checks: usize,
     next_seed_ping: Time,
     next_call: Time,
     /// The names whose replaced processes have been told so since the last beat.
@@ -129,6 +131,7 @@ impl Gossip {
             rumour: vec![local.me],
             changed: Time::default(),
             next_ping: local.now,
+            hearsay_checks: MAX_UNREACHABLE_NAMED,
             next_seed_ping: local.now,
             next_call: local.now + CALL_ON_ABSENTEES,
             corrected: Vec::new(),
@@ -255,8 +258,17 @@ impl Gossip {
         self.spread_rumour(local);
 
         local.counters.members_found_unreachable += local.detector.beat(local.now);
+        for node in local.detector.take_relapsed() {
+            local.peers.channel.note_symptom(node, local.now);
+        }
         // A full link troubles every peer, and pings would keep it full.
-        let checks = CHECKS_PER_BEAT * usize::from(!local.peers.channel.is_congested(local.now));
+        let is_strained = local.peers.is_strained();
+        let is_link_full = is_strained || local.peers.channel.is_congested(local.now);
+        let is_ping_due = local.now >= self.next_ping;
+        let checks = match is_link_full {
+            true => usize::from(is_strained && is_ping_due),
+            false => CHECKS_PER_BEAT,
+        };
         for node in local.detector.due_pings(local.now).take(checks) {
             if !local.view.is_present(node) {
                 local.detector.forget(node);
@@ -274,8 +286,9 @@ impl Gossip {
         }
         local.peers.survey(local.view.present());
         probe_everybody_if_alone(local);
-        if local.now >= self.next_ping {
-            self.next_ping = local.now + PING_INTERVAL;
+        if is_ping_due {
+            self.next_ping = local.now + local.peers.stretched(PING_INTERVAL);
+            self.hearsay_checks = MAX_UNREACHABLE_NAMED.min(self.hearsay_checks + 1);
             random_members(local, 1)
                 .into_iter()
                 .for_each(|node| ping_at_random(local, node));
@@ -357,6 +370,8 @@ impl Gossip {
                         },
                         pong,
                     );
+                } else if reply_to.traffic == Traffic::Ordered {
+                    local.answer(reply_to, pong);
                 } else {
                     send_to_process(local, &theirs.sender, pong);
                 }
@@ -526,7 +541,11 @@ impl Gossip {
         {
             let is_news =
                 node != local.me && local.view.is_present(node) && !local.detector.is_awaited(node);
-            if is_news && local.rng.usize(..local.view.present().len()) < CHECKERS {
+            if is_news
+                && local.rng.usize(..local.view.present().len()) < CHECKERS
+                && let Some(left) = self.hearsay_checks.checked_sub(1)
+            {
+                self.hearsay_checks = left;
                 check_on(local, node);
             }
         }

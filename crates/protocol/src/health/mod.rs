@@ -46,6 +46,8 @@ pub(crate) struct FailureDetector {
     /// Of the last ping that any peer answered. All of that time may have passed in this node's own queue, and
     /// the other peers' replies would then be waiting there too.
     last_round_trip: Duration,
+    /// Those that the last beat found down again.
+    relapsed: Vec<NodeId>,
 }
 
 /// What is observed.
@@ -57,6 +59,7 @@ impl FailureDetector {
             watched: BTreeSet::new(),
             datacenters: vec![Datacenter::new(); datacenters],
             last_round_trip: Duration::ZERO,
+            relapsed: Vec::new(),
         }
     }
 
@@ -127,9 +130,11 @@ impl FailureDetector {
             .iter_mut()
             .for_each(|datacenter| datacenter.beat(now));
         let mut newly_unreachable = 0;
+        self.relapsed.clear();
         self.watched.retain(|node| {
             let peer = self.peers.get_mut(node).expect("it has been asked");
             peer.beat(now);
+            (self.relapsed).extend(peer.take_relapse(now).then_some(*node));
             if is_unreachable(peer, &self.datacenters, now)
                 && let Some(silence) = &mut peer.silence
             {
@@ -138,6 +143,10 @@ impl FailureDetector {
             peer.silence.is_some() || peer.is_lagging
         });
         newly_unreachable
+    }
+
+    pub fn take_relapsed(&mut self) -> Vec<NodeId> {
+        std::mem::take(&mut self.relapsed)
     }
 
     fn watched(&self) -> impl Iterator<Item = (&NodeId, &Peer)> {

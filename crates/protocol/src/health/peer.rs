@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use cartwheel_channel::RELAPSE_WITHIN;
+
 use super::round_trips::Estimate;
 use crate::Time;
 use crate::timing::health::{
@@ -28,6 +30,8 @@ pub(super) struct Peer {
     /// Since when it has been silent or lagging at every beat.
     troubled_since: Option<Time>,
     pub pinged: Time,
+    /// When it was last found down at a beat.
+    last_down: Option<Time>,
 }
 
 /// Requests that a peer has not replied to, nor to any since.
@@ -65,6 +69,7 @@ impl Peer {
             is_lagging: false,
             troubled_since: None,
             pinged: Time::default(),
+            last_down: None,
         }
     }
 
@@ -155,6 +160,14 @@ impl Peer {
     pub fn beat(&mut self, now: Time) {
         let is_troubled = self.is_lagging || self.silent_for(now) > SHORT_SILENCE;
         self.troubled_since = is_troubled.then(|| self.troubled_since.unwrap_or(now));
+    }
+
+    /// Call at each beat. Says whether it has just gone down again, soon after it came back.
+    pub fn take_relapse(&mut self, now: Time) -> bool {
+        let since = now.saturating_sub(self.silent_for(now));
+        self.is_down(now)
+            && (self.last_down.replace(now))
+                .is_some_and(|last| last < since && now - last < RELAPSE_WITHIN)
     }
 
     pub fn is_troubled(&self) -> bool {

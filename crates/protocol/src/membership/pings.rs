@@ -21,6 +21,12 @@ pub(crate) fn ping(local: &mut Local, node: NodeId) {
     local.ask(node, Traffic::Gossip, ping);
 }
 
+/// The pong comes by stream too.
+pub(crate) fn ping_by_stream(local: &mut Local, node: NodeId) {
+    let greeting = greeting(local, local.now, None);
+    local.ask(node, Traffic::Ordered, GossipMessage::Ping(greeting));
+}
+
 pub(crate) fn greeting(local: &mut Local, sent: Time, seed: Option<u32>) -> Greeting {
     let mut unreachable: Vec<_> = local.detector.unreachable(local.now).collect();
     local.rng.shuffle(&mut unreachable);

@@ -30,6 +30,8 @@ const PAIRED_PER_BEAT: usize = 256;
 const ROUNDS_TO_RETURN: u8 = 3;
 /// A keeper that has confirmed no hints for this long is told of a [forerunner](super::forerunners).
 const LEAD: Duration = PULL_INTERVAL.saturating_mul(3);
+/// A keeper that is down for a moment every few seconds, as behind a full link, would be put off for ever. So none is for longer than this.
+const LONGEST_PUT_OFF: Duration = Duration::from_secs(15);
 /// The pause after a survey of the strays, for each of them. In an outage, a node of a small cluster has thousands.
 const REST_PER_STRAY: Duration = Duration::from_micros(150);
 
@@ -46,6 +48,7 @@ pub(super) struct Source {
     next_synced: Option<Synced>,
     releases: Releases,
     last_survey: Time,
+    last_beat: Time,
     next_trim: Time,
     notices_left: usize,
 }
@@ -61,6 +64,8 @@ struct Audience {
     /// Those whose confirmation counts for nothing until this node is free of its promise. It is asked again then.
     paired: VecDeque<Partition>,
     rests_until: Time,
+    /// How long its news has waited for a notice while it was not away.
+    put_off: Duration,
     notice: Option<Sent>,
     /// None of its cursors is before this.
     pulled: Option<Commit>,
@@ -89,6 +94,7 @@ struct Sent {
 impl Source {
     pub fn new(turn: &mut Turn) -> Self {
         let mut source = Self {
+            last_beat: turn.now,
             next_trim: turn.now + TRIM_INTERVAL,
             ..Self::default()
         };
@@ -165,7 +171,11 @@ impl Source {
     /// After [`Self::follow_disk`].
     pub fn beat(&mut self, turn: &mut Turn) {
         self.notices_left = NOTICES_PER_BEAT;
+        let passed = turn.now - std::mem::replace(&mut self.last_beat, turn.now);
         for (node, audience) in &mut self.audiences {
+            if audience.has_news && audience.notice.is_none() && !(turn.is_away)(*node) {
+                audience.put_off += passed;
+            }
             for _ in 0..audience.paired.len().min(PAIRED_PER_BEAT) {
                 let next = audience.paired.pop_front();
                 let kept = next.filter(|it| turn.partitions.pairs.has_promised(*it));
@@ -245,9 +255,10 @@ impl Source {
     /// The keepers that are due a notice. One that is late has enough to do, and writes are still on their way to it.
     pub fn due(&self, turn: &Turn) -> Vec<NodeId> {
         let is_due = |node: NodeId, it: &Audience| {
+            let rested = || it.rests_until + PULL_IF_LATE * u32::from((turn.is_late)(node));
             it.has_news
                 && it.notice.is_none()
-                && turn.now >= it.rests_until + PULL_IF_LATE * u32::from((turn.is_late)(node))
+                && (turn.now >= rested() || it.put_off >= LONGEST_PUT_OFF)
                 && !(turn.is_away)(node)
         };
         // An empty disk's first few acquaintances are not the owners, though they may look it.
@@ -324,6 +335,7 @@ impl Source {
         let Some((audience, synced)) = self.audiences.get_mut(&line.peer).zip(self.synced) else {
             return;
         };
+        audience.put_off = Duration::ZERO;
         let (mut owned, mut moving, mut hinted, mut owners) = (vec![], vec![], vec![], 0_u32);
         // The log of an owner that is moving in lists every row. Once it has them all, its tree says so in one hash.
         let is_named = |it: &Partition| {

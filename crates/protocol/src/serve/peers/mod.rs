@@ -657,7 +657,9 @@ impl Peers {
     pub fn note_message(&mut self, from: NodeId, round_trip: Option<Duration>) {
         let now = self.now;
         let is_back = |it: &Peer| it.link == Standing::Silent && now - it.heard >= SILENT;
-        if !self.is_large() && self.records.get(&from).is_some_and(|it| is_back(it)) {
+        if (!self.is_large() || self.is_strained())
+            && self.records.get(&from).is_some_and(|it| is_back(it))
+        {
             self.channel.hail(from);
         }
         let peer = self.record(from);
@@ -748,7 +750,9 @@ impl Peers {
             self.silent.remove(&node);
             self.quorums.review(node);
             // All that waits for the others would cross a healed cut at once.
-            if !self.is_large() {
+            if self.is_strained() {
+                self.hail_two_more();
+            } else if !self.is_large() {
                 // Reads take detours for as long as only some links are back.
                 if now - std::mem::replace(&mut self.last_return, now) >= REJOIN {
                     self.silent.iter().for_each(|it| self.channel.hail(*it));

@@ -1,5 +1,6 @@
 //! Finding out about peers before a request needs them.
 
+use std::ops::Bound;
 use std::time::Duration;
 
 use cartwheel_channel::{HANDFUL, PROBE_IN_A_CROWD, SILENT};
@@ -12,6 +13,8 @@ use crate::timing::serve::{LONG_ROUND_TRIP, PROBE_PAUSE, RECALL_PAUSE, REJOIN, S
 
 /// The channel believes the shortest of so many round trips.
 const SURVEY_ROUNDS: u8 = 4;
+/// A strained node's upkeep is so many times slower.
+const STRETCH: u32 = 8;
 const SWEPT_AT_ONCE: usize = 100;
 const EVIDENCE_PER_MEMBER: Duration = Duration::from_millis(2);
 
@@ -69,8 +72,19 @@ impl Peers {
     /// would only keep it so.
     pub fn is_congested(&self) -> bool {
         self.channel.is_congested(self.now)
+            || self.is_strained()
             || self.now < self.rejoins_until
             || (self.is_large() && self.now < self.list_grows_until + REJOIN)
+    }
+
+    /// Whether a link has stayed full for so long that all upkeep is to be slower.
+    pub fn is_strained(&self) -> bool {
+        self.channel.is_strained(self.now)
+    }
+
+    /// The present pause between two rounds of some upkeep.
+    pub fn stretched(&self, usual: Duration) -> Duration {
+        usual * if self.is_strained() { STRETCH } else { 1 }
     }
 
     /// Whether a peer that is not prompt has been so for long enough to have every member probed. A full link makes all peers late,
@@ -238,6 +252,17 @@ impl Peers {
             }
             // Another slow answer brings one back.
             self.laggards.retain(|it| self.records[it].is_far);
+        }
+    }
+
+    /// A strained node probes two more of the silent for each that answers. So it soon finds them all if the link has room again,
+    /// and stops if it has not.
+    pub(super) fn hail_two_more(&mut self) {
+        let after = (Bound::Excluded(self.recalled), Bound::Unbounded);
+        let in_turn = (self.silent.range(after)).chain(self.silent.range(..=self.recalled));
+        for &node in in_turn.take(2) {
+            self.channel.hail(node);
+            self.recalled = node;
         }
     }
 

@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use cartwheel_checker::{OperationId, Write};
-use cartwheel_sim::{
-    Bottleneck, Cluster, Cpu, Shape, SlowLink, add, cart, expire, millis, object, put, seconds,
-};
+use cartwheel_checker::OperationId;
+use cartwheel_sim::{Cluster, Cpu, Shape, SlowLink, add, cart, millis, seconds};
 
 use super::{A, B, C, answer_to, at_snapshot, cluster_of, read_strictly, shape};
 
@@ -103,37 +101,6 @@ pub fn write_as_peers_return(leave: fn(&mut Cluster), come_back: fn(&mut Cluster
 #[should_panic = "the peers were back and had no time to answer"]
 fn a_write_just_after_a_heal_waits_for_a_slow_link() {
     write_as_peers_return(|cluster| _ = cluster.isolate(&[A]), Cluster::mend_all);
-}
-
-/// Large values keep the link busy for minutes. Its queue is so short that it drops every datagram meanwhile, and a sweep needs pongs.
-#[test]
-#[should_panic = "the cart was not swept"]
-fn a_cart_is_swept_although_streams_leave_no_room_for_datagrams() {
-    let [control, swept] = [&[][..], &[A, B, C]].map(|uploaders| {
-        let (key, mut cluster) = (cart("k"), cluster_of(2));
-        cluster.save(A, &key, add("mug", 1));
-        let read = cluster.read_time(A, &key);
-        cluster.save(A, &key, expire(read, Some(seconds(10))));
-        let link = SlowLink {
-            bottleneck: Some(Bottleneck {
-                bytes_per_second: 16_000,
-                queue: millis(20),
-            }),
-            ..SlowLink::default()
-        };
-        cluster.slow_links_of(&[A, A + 3], link);
-        for &host in uploaders {
-            let photo = Write {
-                w: 3,
-                ..put(None, &format!("large{host}"))
-            };
-            cluster.begin(host, &object(&format!("photo{host}")), photo);
-        }
-        cluster.run_for(seconds(90));
-        cluster.counters().get("carts_swept")
-    });
-    assert!(control > 0);
-    assert!(swept > 0, "the cart was not swept");
 }
 
 /// The owner cannot tell the jump from a revert, and does not vote until it has caught up.

@@ -1,0 +1,125 @@
+//! A cluster's own upkeep does not keep a thin link full.
+
+use cartwheel_checker::Write;
+use cartwheel_sim::{
+    Bottleneck, Cluster, Host, Shape, SlowLink, add, cart, expire, millis, object, put, seconds,
+};
+
+use crate::known_issues::{A, B, C, cluster_of, shape};
+
+/// Thirty nodes, of which ten are behind the link. Some writes have begun as it turned thin, and two nodes have restarted.
+fn behind_a_thin_link(queue_millis: u64) -> (Cluster, [usize; 2]) {
+    let shape = Shape {
+        partitions: 32,
+        ..shape(10)
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    let far = Vec::from_iter(cluster.hosts().filter(|it| cluster.dc(*it) == 2));
+    let link = SlowLink {
+        bottleneck: Some(Bottleneck {
+            bytes_per_second: 8000,
+            queue: millis(queue_millis),
+        }),
+        ..SlowLink::default()
+    };
+    let faults = cluster.slow_links_of(&far, link);
+    for host in cluster.hosts() {
+        cluster.begin(host, &cart(&host.to_string()), add("mug", 1));
+    }
+    cluster.run_for(seconds(3));
+    cluster.restart(far[0]);
+    cluster.restart(0);
+    (cluster, faults)
+}
+
+#[test]
+fn thirty_nodes_settle_across_a_thin_link_with_a_short_queue() {
+    behind_a_thin_link(40).0.finish_slowly();
+}
+
+#[test]
+fn thirty_nodes_settle_across_a_thin_link_with_a_long_queue() {
+    behind_a_thin_link(1000).0.finish_slowly();
+}
+
+fn pings_per_node_and_second(cluster: &mut Cluster) -> usize {
+    let pings = cluster.count(|it| it.pings());
+    cluster.run_for(seconds(10));
+    pings.get() / cluster.hosts().count() / 10
+}
+
+/// With no fault it is over three.
+#[test]
+fn nodes_ping_less_across_a_link_that_stays_full() {
+    let (mut cluster, _) = behind_a_thin_link(40);
+    cluster.run_for(seconds(200));
+    let pings = pings_per_node_and_second(&mut cluster);
+    assert!(pings < 3, "each node sends {pings} pings a second");
+}
+
+#[test]
+fn nodes_that_have_slowed_their_upkeep_know_of_a_heal_within_two_seconds() {
+    let (mut cluster, faults) = behind_a_thin_link(40);
+    let silent = |cluster: &Cluster| {
+        let of = |host: Host| cluster.node(host).unwrap().status().channel.silent_peers;
+        cluster.hosts().map(of).sum::<usize>()
+    };
+    cluster.run_for(seconds(200));
+    faults.into_iter().for_each(|it| cluster.mend_link(it));
+    cluster.run_for(seconds(1));
+    cluster.isolate(&Vec::from_iter(
+        cluster.hosts().filter(|it| cluster.dc(*it) == 1),
+    ));
+    for host in cluster.hosts() {
+        cluster.begin(host, &cart(&host.to_string()), add("pen", 1));
+    }
+    cluster.run_for(seconds(20));
+    assert!(silent(&cluster) > 100);
+    assert!(pings_per_node_and_second(&mut cluster) < 3);
+    cluster.heal();
+    cluster.run_for(seconds(2));
+    assert_eq!(silent(&cluster), 0);
+}
+
+/// Each side names the other's nodes as unreachable. The nodes in between check on those, whose pongs name the first side's.
+#[test]
+fn nodes_that_reach_both_sides_of_a_cut_start_no_storm_of_pings() {
+    let mut cluster = cluster_of(12);
+    let side = |side| Vec::from_iter(cluster.hosts().filter(|it| it / 3 % 3 == side));
+    let (one, other) = (side(0), side(1));
+    cluster.cut(&one, &other);
+    cluster.cut(&other, &one);
+    cluster.run_for(seconds(20));
+    let pings = pings_per_node_and_second(&mut cluster);
+    assert!(pings < 10, "each node sends {pings} pings a second");
+}
+
+/// Large values keep the link busy for minutes. Its queue is so short that it drops every datagram meanwhile, and a sweep needs pongs.
+#[test]
+fn a_cart_is_swept_although_streams_leave_no_room_for_datagrams() {
+    let [control, swept] = [&[][..], &[A, B, C]].map(|uploaders| {
+        let (key, mut cluster) = (cart("k"), cluster_of(2));
+        cluster.save(A, &key, add("mug", 1));
+        let read = cluster.read_time(A, &key);
+        cluster.save(A, &key, expire(read, Some(seconds(10))));
+        let link = SlowLink {
+            bottleneck: Some(Bottleneck {
+                bytes_per_second: 16_000,
+                queue: millis(20),
+            }),
+            ..SlowLink::default()
+        };
+        cluster.slow_links_of(&[A, A + 3], link);
+        for &host in uploaders {
+            let photo = Write {
+                w: 3,
+                ..put(None, &format!("large{host}"))
+            };
+            cluster.begin(host, &object(&format!("photo{host}")), photo);
+        }
+        cluster.run_for(seconds(90));
+        cluster.counters().get("carts_swept")
+    });
+    assert!(control > 0);
+    assert!(swept > 0, "the cart was not swept");
+}
