@@ -195,7 +195,7 @@ impl SizeChecks {
                 || (hides_too_much
                     && !writer.plan.clears()
                     && overflows(cart, &writer.plan, writer.context.as_ref(), small));
-            let limit = limit_for(&writer.plan, limit, ceiling + taken);
+            let limit = limit_for(cart.row, &writer.plan, limit, ceiling + taken);
             if !is_piling_up && !overflows(cart, &writer.plan, writer.context.as_ref(), limit) {
                 local.counters.size_checks_undecided += u64::from(is_degraded);
                 writer.size_check = SizeCheck::Passed { up_to };
@@ -383,10 +383,14 @@ impl Found {
 }
 
 /// A string that fits by itself may stand beside those that were set at the same time, of which only one shows.
-fn limit_for(plan: &Plan, limit: usize, ceiling: usize) -> usize {
+fn limit_for(cart: &Row, plan: &Plan, limit: usize, ceiling: usize) -> usize {
     let fits_alone = || !overflows(MeasuredCart::of(&Row::default()), plan, None, limit);
-    match plan.assigned(STRING_FIELD).is_some() && fits_alone() {
-        true => ceiling,
+    let is_of_the_string = |it: Need| *it.field == *STRING_FIELD || is_expiry_field(&it.field);
+    match plan.assigned(STRING_FIELD).is_some()
+        && plan.needs().all(is_of_the_string)
+        && fits_alone()
+    {
+        true => ceiling.min(limit + cart.only_fields([STRING_FIELD].into_iter()).cart_bytes()),
         false => limit,
     }
 }
@@ -499,12 +503,21 @@ mod tests {
                 MeasuredCart::of(&row),
                 &plan,
                 Some(&context),
-                limit_for(&plan, 1000, ceiling),
+                limit_for(&row, &plan, 1000, ceiling),
             )
         };
         assert!(!is_refused(string(600), 4000));
         assert!(is_refused(string(1001), 4000));
         assert!(is_refused(string(600), 1100));
+
+        let mut with_a_line = string(1);
+        with_a_line.push(Change::Set {
+            field: b"note"[..].into(),
+            value: vec![b'x'; 900].into(),
+        });
+        assert!(is_refused(with_a_line, 4000));
+        let lines = Row::live(b"mug", dots.spans[0]);
+        assert_eq!(limit_for(&lines, &string(600), 1000, 4000), 1000);
     }
 
     #[test]
