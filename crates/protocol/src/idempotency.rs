@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub(crate) use self::packing::{pack, pack_attempts, unpack, unpack_attempts};
+use crate::Level;
 
 /// A context carries no more receipts than this, in about so many bytes.
 pub(crate) const MAX_IN_CONTEXT: usize = 16;
@@ -182,7 +183,21 @@ pub(crate) fn for_context<'a>(
 
 /// The receipts that [`for_context`] encoded.
 pub(crate) fn from_context(bytes: &[u8]) -> Vec<Receipt> {
-    unpack(bytes).unwrap_or_default()
+    unpack(bytes.strip_prefix(DEGRADED).unwrap_or(bytes)).unwrap_or_default()
+}
+
+/// Comes before the receipts of a context that may know of writes which most owners lack. No list of receipts begins so.
+const DEGRADED: &[u8] = &[0];
+
+pub(crate) fn is_degraded(records: &[u8]) -> bool {
+    records.starts_with(DEGRADED)
+}
+
+/// An older node would find no receipts in such a context.
+pub(crate) fn mark_as_degraded(records: &mut Bytes, level: Level) {
+    if level >= Level::V12 && !is_degraded(records) {
+        *records = [DEGRADED, records].concat().into();
+    }
 }
 
 /// The aliases between any twins among some receipts.

@@ -290,6 +290,7 @@ impl Readers {
         }
         let (owners, began) = self.reading.subject();
         let support = support(local, owners, began);
+        self.reading.needs_causes = self.reading.lacks_a_cause() && may_hide_a_write(local, began);
         let Some(mut outcome) = self.reading.advance(&mut local.turn(), support, wake) else {
             return Progress::UnderWay;
         };
@@ -431,4 +432,18 @@ pub(super) fn answer_all(
             outcome => reader.answer(local, checks, question, outcome),
         }
     }
+}
+
+/// Whether W members may be out of reach of a read that `began` then. A large cluster cannot afford to ask them.
+fn may_hide_a_write(local: &mut Local, began: Time) -> bool {
+    let mut in_doubt = 0;
+    for &node in local.view.present().iter().filter(|it| **it != local.me) {
+        if local.peers.is_large() {
+            in_doubt += usize::from(!local.is_reachable(node) || local.peers.is_absent(node));
+        } else if !local.peers.was_heard_lately(node, began) {
+            local.peers.probe(node);
+            in_doubt += 1;
+        }
+    }
+    in_doubt >= local.settings.w
 }

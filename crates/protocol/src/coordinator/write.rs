@@ -449,7 +449,13 @@ impl Writing {
             let kept_turns = u64::from(writer.takes_turn && has_kept_turn);
             let (was_told, first_doubt) =
                 (writer.first_report.is_some(), writer.first_doubt.take());
-            let saved = writer.saved(told.as_ref(), degraded, has_usual_w, laggards.clone());
+            let saved = writer.saved(
+                told.as_ref(),
+                degraded,
+                has_usual_w,
+                laggards.clone(),
+                local.settings.level,
+            );
             local.counters.writes += 1;
             local.counters.renewals_without_reads += u64::from(saved.renewed.is_some());
             local.counters.degraded_writes += u64::from(saved.degraded);

@@ -59,6 +59,8 @@ pub(super) struct Writer {
     may_follow_a_merge: bool,
     /// When it began, if it is to save that only should it turn out degraded.
     date: Option<Timestamp>,
+    /// Its client may have brought its context from beyond a cut, so its replicas may lack the removals that it builds on.
+    may_outrun_its_cause: bool,
     /// The dots that it has yet to get.
     needs: SmallVec<[Need; 1]>,
     allocation: Allocation,
@@ -138,6 +140,9 @@ impl Writer {
         plan.date = date.take_if(|_| may_miss_a_merge(local, &key, w));
         let mut writer = Self::new(ticket, plan, context, timestamp, stamping);
         writer.date = date;
+        writer.may_outrun_its_cause = may_be_outdated
+            && (writer.context.iter()).any(|it| idempotency::is_degraded(&it.records));
+        writer.expect_its_cause();
         writer.takes_turn = takes_turn;
         writer.may_follow_a_merge = may_be_outdated && !writer.plan.clears();
         writer.turn = turn.map(
@@ -208,6 +213,7 @@ impl Writer {
             value_hash: None,
             context,
             may_follow_a_merge: false,
+            may_outrun_its_cause: false,
             date: None,
             needs,
             allocation: Allocation {
@@ -232,6 +238,13 @@ impl Writer {
             self.delta = self
                 .stamping
                 .delta(&self.plan, self.context.as_ref(), &self.allocation);
+            self.expect_its_cause();
+        }
+    }
+
+    fn expect_its_cause(&mut self) {
+        if self.may_outrun_its_cause {
+            self.delta = std::mem::take(&mut self.delta).expecting();
         }
     }
 
@@ -317,6 +330,7 @@ impl Writer {
         if let Some((hash, dot)) = self.value_hash.zip(allocation.spans.first()) {
             self.delta = self.delta.merge(&Row::version(*dot, hash));
         }
+        self.expect_its_cause();
         self.needs.clear();
         (self.allocation, self.receipt) = (allocation, receipt);
         self.issuers_dead = issuers_dead;
@@ -346,7 +360,7 @@ impl Writer {
         carried.chain(self.receipt())
     }
 
-    fn updated_context(&self, is_degraded: bool) -> Option<Context> {
+    fn updated_context(&self, is_degraded: bool, level: Level) -> Option<Context> {
         let old = self.context.as_ref()?;
         let mut context = match &self.issuers_dead {
             Some(dead) if dead.run_count() > Row::FEW_RUNS => {
@@ -360,6 +374,9 @@ impl Writer {
         if !receipts.is_empty() {
             let seen = context.dots().merge(&self.delta.ended());
             context.records = idempotency::for_context(receipts.iter(), &seen, is_degraded);
+        }
+        if is_degraded || self.may_outrun_its_cause {
+            idempotency::mark_as_degraded(&mut context.records, level);
         }
         Some(context)
     }
@@ -408,11 +425,12 @@ impl Writer {
         degraded: bool,
         has_usual_w: bool,
         laggards: Laggards,
+        level: Level,
     ) -> Saved {
         let degraded = degraded || self.was_degraded;
         Saved {
             token: self.stamping.token(&self.delta),
-            context: self.updated_context(degraded),
+            context: self.updated_context(degraded, level),
             known: (self.first_report.as_ref().or(known))
                 .filter(|_| self.report)
                 .cloned(),

@@ -231,3 +231,40 @@ fn a_fallback_with_many_burials_gets_the_row_from_an_owner() {
     assert!(copies.iter().all(|copy| copy.burial_count() == 0));
     cluster.finish();
 }
+
+/// The swap is saved on nodes that are cut off. Its shopper takes its updated context to the other side.
+#[test]
+fn an_edit_with_an_updated_context_does_not_show_before_the_degraded_write_that_gave_it() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let [a, b, _] = cluster.owners(&key).try_into().unwrap();
+    let cut_off = &cluster.strangers(&key)[..2];
+    cluster.save(a, &key, on_every_owner("mug"));
+    let mut swap = remove(cluster.read(a, &key), "mug");
+    swap.changes.push(Change::Add("pen".into(), 1));
+    cluster.isolate(cut_off);
+    let updated = cluster.save(cut_off[0], &key, swap);
+    cluster.save(a, &key, set(updated, "pen", 7));
+    assert_eq!(cluster.shows(b, &key), "1 mug, 7 pen (degraded)");
+    assert_eq!(
+        crate::known_issues::read_strictly(&mut cluster, b, &key, 3),
+        "refused"
+    );
+    cluster.finish();
+    assert_eq!(cluster.shows(b, &key), "7 pen");
+}
+
+#[test]
+fn an_edit_whose_cause_is_lost_for_good_degrades_no_read() {
+    let (key, mut cluster) = (cart("k"), crate::known_issues::cluster_of(1));
+    cluster.save(A, &key, on_every_owner("mug"));
+    let mut swap = remove(cluster.read(A, &key), "mug");
+    swap.changes.push(Change::Add("pen".into(), 1));
+    cluster.isolate(&[C]);
+    cluster.save(C, &key, Write { w: 1, ..swap });
+    let seen = cluster.read(C, &key);
+    cluster.crash(C);
+    cluster.wipe(C);
+    cluster.save(A, &key, set(seen, "pen", 7));
+    assert!(cluster.stored(A, &key).lacks_a_cause());
+    assert_eq!(cluster.shows(B, &key), "1 mug, 7 pen");
+}

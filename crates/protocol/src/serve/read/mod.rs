@@ -88,6 +88,8 @@ pub(crate) struct Reading {
     pub repair: Option<Box<Repair>>,
     /// It has ended once, and is only to take in a later copy. The writes in that are on their way to the other owners.
     is_resumed: bool,
+    /// So many members are out of reach that a [cause](Self::lacks_a_cause) may be saved on them. Otherwise it never was.
+    pub needs_causes: bool,
 }
 
 impl Reading {
@@ -128,6 +130,7 @@ impl Reading {
             repair: None,
             sharing: Sharing::default(),
             is_resumed: false,
+            needs_causes: false,
         };
         // Any node has a clock, though it may have no copy.
         if reading.read.evidence != Evidence::None {
@@ -472,9 +475,16 @@ impl Reading {
         self.poll.has_heard_a_caretaker()
     }
 
+    /// Whether it has found an edit, and not a removal that this built on.
+    pub fn lacks_a_cause(&self) -> bool {
+        self.merged.as_ref().is_some_and(|it| it.lacks_a_cause())
+    }
+
+    /// An edit counts as a token of its cause.
     fn has_tokens(&self) -> bool {
         let after = &self.read.after;
-        after.is_empty() || self.merged.as_ref().is_some_and(|row| row.covers(after))
+        (after.is_empty() || self.merged.as_ref().is_some_and(|row| row.covers(after)))
+            && !(self.needs_causes && self.lacks_a_cause())
     }
 
     /// What has come so far. It says nothing yet of the replies that are awaited.
@@ -579,6 +589,9 @@ impl Reading {
         let receipts = merged.receipts().clone();
         let (mut found, values) = answer(&self.read, merged, whole.clone(), &self.copies, degraded);
         found.records = self.sharing.for_context(&found.decoded);
+        if degraded {
+            crate::idempotency::mark_as_degraded(&mut found.records, turn.settings.level);
+        }
         found.spent = spent;
         if degraded && !has_left_out {
             let has_voted = |it: &&Answered| self.poll.readiness(it.node) == Readiness::Quorum;
