@@ -356,7 +356,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A degraded write was answered before its mark had arrived](bug-answered-before-its-mark.md) (fixed): its replicas relay the mark, and it waits for that.
 - [A read misses a holder that reaches no owner](bug-holder-reaches-no-owner.md) (fixed): a relay for marks helped, and holders that tell every member ended it.
 - [A degraded read showed half of a request](bug-degraded-read-shows-half.md) (fixed): a later edit's context brought the removal without the add.
-- [An edit shows before the request that it built on](bug-edit-shows-before-its-cause.md) (a limit): to carry that request's removal would show half of it.
+- [An edit shows before the request that it built on](bug-edit-shows-before-its-cause.md) (fixed for removals): a read knows that it lacks one, and says so.
 - [`HINCRBY` answered with the previous owners' quantity](bug-previous-owners-give-a-quantity.md) (fixed): only owners report, and while all are new the add reads its line.
 - [`HINCRBY` answered with one owner's quantity](bug-one-owners-quantity.md) (fixed, unless every copy of the earlier add is out of reach): it answers nil if an owner that is catching up has more.
 - [A `DEL` left what an owner that was catching up held](bug-removal-passes-over-an-owner.md) (fixed): the read before it now takes such copies in.

@@ -1,6 +1,6 @@
 # An edit shows before the request that it built on
 
-*2027-01-05. Status: listed since 2027-01-08 among what no store can do, for the reason under "Fix". In both tests every copy of the first request is out of reach.*
+*2027-01-05. Status: fixed on 2027-01-09 for a request that removed a line, as "Saying so" explains. A model's review had refuted its listing among what no store can do.*
 
 ## How it showed
 
@@ -39,3 +39,20 @@ Both were built, and both passed the test above.
 - **An edit that ends a dot repeats every dead dot of its context.** `an_edit_of_one_line_of_a_request_does_not_spread_its_removal_without_the_rest` was left with no mug and no ink, for good.
 - **Only an edit that replaces every line of its context does.** An updated context has its issuer's dead dots and not its other lines, so `an_edit_of_every_line_in_its_context_does_not_spread_half_of_a_request`
   showed neither mug nor pen. It would also have helped no cart with a second line.
+
+## Saying so
+
+A read cannot show the request, but it can know that it lacks it. At level 12, the context of a degraded read or write has a mark. An edit with such a context has the dots that it buries *expected* to end, and a row keeps that while they are live.
+A read that finds one treats it as an unmet token: it asks all owners, and is then degraded.
+
+The removal may never have been saved, and the cart would then be unreadable for good. So this holds only while W members may be out of reach. With fewer, the read would have found a saved request. No sweep is needed.
+The first try went by the failure detector, which had not noticed the cut yet. A cluster of up to 25 now asks its members.
+
+It costs two bytes in a degraded context, and a few in the row. Strict and Redis reads of that cart fail until the heal, or until the line is removed again, and other reads take 120 ms more. If the request was lost, that happens whenever W members are away.
+
+`an_edit_with_an_updated_context_does_not_show_before_the_degraded_write_that_gave_it` now passes. It had asked for the request's changes, and asks for a refusal. `an_edit_whose_cause_is_lost_for_good_degrades_no_read` has the other case.
+
+## What is left
+
+A request that only set or added leaves no dead dot. To expect the context's other dots would cover it. But one that never comes could not be forgotten, even by a clear, and the key's reads would fail in every outage.
+A degraded read still shows the edit beside the removed line. With over 25 members, so does any read until its node has noticed the cut.

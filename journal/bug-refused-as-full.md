@@ -14,3 +14,8 @@ Found by independent testing by a model, of suspicions that a review had raised.
 **Cost.** A string's row can hold four times the limit until the next `SET`. A key with over four times the limit in expired lines still refuses a large cart, and at five times any.
 
 **Tests.** `a_string_that_fits_is_not_refused_for_a_rival_that_it_has_not_seen`, `lines_that_cannot_be_destroyed_do_not_pile_up_without_end`.
+
+## A string lifted the limit
+
+Independent testing by a model, of the tools, found that any write with a `set_string` was then held only to four times the limit. Now the write must set nothing else, and only rival strings may be the excess.
+`a_string_that_fits_is_not_refused_for_a_rival_that_it_has_not_seen` has both cases.
