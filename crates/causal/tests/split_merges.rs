@@ -9,7 +9,6 @@ use cartwheel_causal::{
     Attempt, Change, Moves, Receiver, Row, Span, Step, Terms, Timestamp, Value, details_of,
 };
 use proptest::prelude::*;
-use proptest::test_runner::RngSeed;
 
 use self::cart::{Cart, add, remove, set};
 
@@ -216,9 +215,7 @@ impl Ledger {
 
     fn remove(&mut self, side: usize, writes: Writes) {
         self.sides[side].ended.extend(&writes);
-        // A twin that was replaced can outlast its line, and an emptying then ends it.
-        let ends_a_dot = !writes.is_empty() || !self.retried.is_disjoint(&self.removed);
-        if ends_a_dot && self.shown(side, None).is_empty() {
+        if !writes.is_empty() && self.shown(side, None).is_empty() {
             self.sides[side].emptyings.insert(self.emptyings.len());
             self.emptyings.push(writes);
         } else {
@@ -364,13 +361,7 @@ fn play(history: &[(usize, Act)]) -> (World, Ledger) {
             }
             Act::Remove { item } => {
                 world.write(side, &[remove(ITEMS[item])]);
-                let mut writes = ledger.shown(side, Some(item));
-                // A known issue: beside a twin that was replaced, the last line's removal need not count as an emptying.
-                if !ledger.retried.is_disjoint(&ledger.removed) {
-                    ledger.sides[side].ended.extend(&writes);
-                    ledger.removed.append(&mut writes);
-                }
-                ledger.remove(side, writes);
+                ledger.remove(side, ledger.shown(side, Some(item)));
             }
             Act::Clear => {
                 world.write(side, &[Change::Clear]);
@@ -462,8 +453,6 @@ fn never_emptied(mut history: Vec<(usize, Act)>) -> Vec<(usize, Act)> {
 fn check(history: &[(usize, Act)]) -> Result<(), TestCaseError> {
     let (mut world, ledger) = play(history);
     let end = world.in_the_end();
-    let shares_a_shadow =
-        !ledger.emptyings.is_empty() && world.unmerged.spans().any(|it| it.lane.number() > 2);
     for (item, name) in ITEMS.map(str::as_bytes).into_iter().enumerate() {
         let [left, _] = ledger.quantity(&ledger.shown(0, None), item, ADA);
         prop_assert_eq!(end.guest.quantity(name), left);
@@ -473,8 +462,7 @@ fn check(history: &[(usize, Act)]) -> Result<(), TestCaseError> {
             let emptied = logins.clone().filter(|it| ledger.was_emptied(it)[0]);
             let must_stay = emptied.flat_map(|it| &it.moved - &ledger.corrected);
             // What two carts were given stays in both, if it does in one.
-            let emptied =
-                (ledger.logins.iter()).filter(|it| shares_a_shadow || ledger.was_emptied(it)[1]);
+            let emptied = (ledger.logins.iter()).filter(|it| ledger.was_emptied(it)[1]);
             let emptied = Writes::from_iter(emptied.flat_map(|it| it.moved.clone()));
             let may_stay = logins.flat_map(|it| &it.moved & &emptied);
             let live = &moved - &ledger.sides[0].ended;
@@ -555,13 +543,18 @@ proptest! {
         let found = end.shoppers[ADA].quantity(b"mug") + end.guest.quantity(b"mug");
         prop_assert_eq!(found, world.unmerged.quantity(b"mug"));
     }
-}
 
-proptest! {
-    #![proptest_config(ProptestConfig {
-        rng_seed: RngSeed::Fixed(0),
-        ..ProptestConfig::with_cases(ProptestConfig::default().cases.max(5000))
-    })]
+    /// Each removal empties the guest here, which may leave the shopper what merges had brought her, and nothing else.
+    #[test]
+    fn lowerings_beside_emptyings_lose_no_unit_and_make_none(history in histories(edits_with_lowerings(), 1, 0.15)) {
+        let (mut world, ledger) = play(&history);
+        let end = world.in_the_end();
+        let found = end.shoppers[ADA].quantity(b"mug") + end.guest.quantity(b"mug");
+        let moved = Writes::from_iter(ledger.logins.iter().flat_map(|it| it.moved.clone()));
+        let least = world.unmerged.quantity(b"mug");
+        let most = least + ledger.quantity(&(&moved & &ledger.sides[0].ended), 0, ADA)[0];
+        prop_assert!((least..=most).contains(&found), "{found} is not in {least}..={most}");
+    }
 
     #[test]
     fn no_removal_with_a_context_from_before_a_login_takes_a_unit(history in histories(edits(), 1, 0.1)) {
