@@ -4,20 +4,22 @@
 //!
 //! ```text
 //! stamps = entry*                          they count off the live dots, in the order of their labels
-//! entry  = head [dots] [made [born]]       each time is a step: from the last `made`, and from this one
+//! entry  = [4 name:8] head [dots] [made [born]]   each time is a step: from the last `made`, and from this one
 //! head   = runs << 4 | has-dots << 3 | is-amended << 2 | form
 //! ```
 //!
 //! An entry reaches to the end of so many runs, and so many dots into the next. So a busy line takes a few, however many runs it has.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::encoding::{put, take};
 use crate::row::{Run, Stage};
-use crate::{Malformed, Row, Span, Timestamp};
+use crate::{Dot, Malformed, Row, Span, Timestamp};
 
 /// A line keeps so many stamps of one birth: its first, its last, and one for all between.
 const MOST_OF_ONE_BIRTH: usize = 3;
@@ -37,6 +39,8 @@ const UNSTAMPED: u64 = 0;
 const SAME_BIRTH: u64 = 1;
 const UNKNOWN_BIRTH: u64 = 2;
 const OTHER_BIRTH: u64 = 3;
+/// No head is this.
+const BEFORE_A_NAME: u8 = (IS_AMENDED | UNSTAMPED) as u8;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stamp {
@@ -46,6 +50,9 @@ pub struct Stamp {
     pub born: Option<Timestamp>,
     /// It corrects the stamp that its write was first stored with.
     pub is_amended: bool,
+    /// What all attempts at its write have in common, if that has an idempotency key. Only rows carry it.
+    #[serde(skip)]
+    pub name: Option<NonZeroU64>,
 }
 
 impl Stamp {
@@ -56,6 +63,7 @@ impl Stamp {
             made: self.made.max(other.made),
             born,
             is_amended,
+            name: self.name.filter(|_| self.name == other.name),
         }
     }
 }
@@ -200,6 +208,18 @@ impl Row {
                 run = runs.next();
             }
         })
+    }
+
+    /// The time, the first dot and the name of each line's oldest write. The time is 0 if it is not known.
+    pub fn oldest_writes(&self) -> BTreeMap<&[u8], (Timestamp, Dot, Option<NonZeroU64>)> {
+        let mut oldest = BTreeMap::new();
+        for (field, span, stamp) in self.live_stamps() {
+            let Stamp { made, name, .. } = stamp.unwrap_or_default();
+            let write = (made, span.first(), name);
+            let known = oldest.entry(field).or_insert(write);
+            *known = write.min(*known);
+        }
+        oldest
     }
 
     /// This row, with the stamp that `choose` gives for each of its [`live_stamps`](Self::live_stamps).
@@ -371,7 +391,7 @@ impl Row {
         let lines = stamps.chunk_by_mut(|a, b| a.0 == b.0);
         for line in lines.filter(|it| it.len() > MOST_OF_ONE_BIRTH) {
             // A reader would take an unknown birth from the earlier units too.
-            line.sort_unstable_by_key(|(_, it)| (it.made, Reverse(it.born)));
+            line.sort_unstable_by_key(|(_, it)| (it.made, Reverse(it.born), it.name));
             line.iter_mut().fold(None, |latest, (_, it)| {
                 it.born = it.born.or(latest);
                 latest.max(it.born)
@@ -519,6 +539,10 @@ fn put_entry(
     dots: Option<u64>,
     stamp: Option<Stamp>,
 ) {
+    if let Some(name) = stamp.and_then(|it| it.name) {
+        out.push(BEFORE_A_NAME);
+        out.extend(name.get().to_le_bytes());
+    }
     let form = stamp.map_or(UNSTAMPED, |it| form_of(it, *last));
     let amended = stamp.filter(|it| it.is_amended).map_or(0, |_| IS_AMENDED);
     put(
@@ -539,10 +563,16 @@ fn take_entry(
     bytes: &mut &[u8],
     last: &mut Stamp,
 ) -> Result<(u64, Option<u64>, Option<Stamp>), Malformed> {
+    let mut name = None;
+    if let Some(rest) = bytes.strip_prefix(&[BEFORE_A_NAME]) {
+        let (bits, rest) = rest.split_first_chunk().ok_or(Malformed)?;
+        name = Some(NonZeroU64::new(u64::from_le_bytes(*bits)).ok_or(Malformed)?);
+        *bytes = rest;
+    }
     let head = take(bytes)?;
     let (runs, is_amended, form) = (head >> 4, head & IS_AMENDED != 0, head & 3);
     let dots = (head & HAS_DOTS != 0).then(|| take(bytes)).transpose()?;
-    if form == UNSTAMPED && !is_amended {
+    if form == UNSTAMPED && !is_amended && name.is_none() {
         return Ok((runs, dots, None));
     }
     let made = take_step(bytes, last.made)?;
@@ -555,6 +585,7 @@ fn take_entry(
         made,
         born,
         is_amended,
+        name,
     };
     let is_sound = form_of(stamp, std::mem::replace(last, stamp)) == form;
     is_sound

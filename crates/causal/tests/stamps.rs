@@ -15,6 +15,7 @@ fn add(field: &[u8], span: Span, made: u64, born: Option<u64>, is_amended: bool)
             made,
             born,
             is_amended,
+            name: None,
         })
     })
 }
@@ -32,7 +33,12 @@ fn any_row(random: &mut Rng) -> Row {
         parts.push(match random.u8(..6) {
             0 => Row::killing([span]),
             1 => Row::live(b"mug", span),
-            _ => add(b"mug", span, made, born, random.u8(..4) == 0),
+            _ => add(b"mug", span, made, born, random.u8(..4) == 0).stamping(|_, _, it| {
+                Some(Stamp {
+                    name: random.u64(..3).try_into().ok(),
+                    ..it?
+                })
+            }),
         });
     }
     Row::merge_all(&mut parts)

@@ -213,6 +213,7 @@ impl Review<'_> {
                     .born
                     .map(|born| if born < own.made { born } else { self.clock }),
                 is_amended: true,
+                ..own
             }),
             ..Correction::default()
         };

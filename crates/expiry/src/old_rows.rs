@@ -48,6 +48,7 @@ pub fn conversion(copy: &Row, noted_by: &mut dyn FnMut(Timestamp) -> Row) -> Row
             let born = Some(born);
             parts.push(lines.stamping(|_, _, _| {
                 Some(Stamp {
+                    name: None,
                     made,
                     born,
                     is_amended,

@@ -6,7 +6,9 @@
 
 use std::time::Duration;
 
-use cartwheel_causal::{Allocation, Change, Row, Sign, Span, Stamp, Timestamp, makes_a_key};
+use cartwheel_causal::{
+    Allocation, Change, Row, Sign, Span, Stamp, Timestamp, is_item, makes_a_key,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Deadline;
@@ -60,6 +62,7 @@ pub fn stamp_at_home(
         born: (!(may_lack_the_cart && is_blank()))
             .then(|| latest_birth(lines(left)).unwrap_or(now)),
         is_amended: false,
+        name: None,
     }
 }
 
@@ -69,11 +72,14 @@ pub fn stamp_of_attempt(copy: &Row, attempt: &Allocation) -> Option<Stamp> {
     (copy.live_stamps()).find_map(|(_, span, stamp)| stamp.filter(|_| dots.has_seen(span)))
 }
 
-/// A delta, with this stamp on those of its lines that are `own`. It may repeat others.
+/// A delta, with this stamp on those of its lines that are `own`. It may repeat others. Only items get its name, unless they have one.
 pub fn stamped(delta: Row, stamp: Stamp, is_own: impl Fn(Span) -> bool) -> Row {
     delta.stamping(
         |field, span, old| match !is_expiry_field(field) && is_own(span) {
-            true => Some(stamp),
+            true => Some(Stamp {
+                name: (old.and_then(|it| it.name).or(stamp.name)).filter(|_| is_item(field)),
+                ..stamp
+            }),
             false => old,
         },
     )

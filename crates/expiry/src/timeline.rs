@@ -226,6 +226,7 @@ impl<'a> Timeline<'a> {
             made,
             born: Some(joined.unwrap_or_else(|| self.new_birth(made))),
             is_amended: false,
+            name: None,
         }
     }
 

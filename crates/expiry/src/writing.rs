@@ -159,6 +159,7 @@ impl Moment {
             born: (!(self.may_lack_the_cart && shown.is_some_and(is_blank)))
                 .then(|| joined.unwrap_or(self.new_birth.max(made))),
             is_amended: false,
+            name: None,
         }))
     }
 }

@@ -17,8 +17,10 @@
 
 mod packing;
 
+use std::num::NonZeroU64;
+
 use bytes::Bytes;
-use cartwheel_causal::{Allocation, Dot, Dots, Row};
+use cartwheel_causal::{Allocation, Dot, Dots, Row, Timestamp};
 use cartwheel_ring::{ClusterHasher, Domain, Key};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -31,6 +33,10 @@ pub(crate) const MAX_IN_CONTEXT: usize = 16;
 const MAX_CONTEXT_BYTES: usize = 1024;
 /// About what the receipt of a write to one line takes in a message.
 pub(crate) const RECEIPT_BYTES: usize = 25;
+
+/// No receipt ages out as soon as this.
+const NAMING_PERIOD_MS: u64 = 2 * 3_600_000;
+const _: () = assert!((NAMING_PERIOD_MS as u128) < crate::timing::retries::RECORD_LIFE.as_millis());
 
 /// A keyed hash of an idempotency key and of the key that it was used on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -55,6 +61,14 @@ impl KeyedRequest {
             hasher.hash128(Domain::IdempotencyKey, [key.as_bytes(), idempotency_key]),
             hasher.hash64(Domain::Request, body),
         )
+    }
+
+    /// The [name](cartwheel_causal::Stamp::name) of an attempt that is `made` then. A key that has been forgotten may be used again,
+    /// for a write that must have another name.
+    pub fn name_at(&self, made: Timestamp) -> Option<NonZeroU64> {
+        let [bits @ .., _, _, _, _] = self.id.0;
+        let body = u64::from(u32::from_le_bytes(self.fingerprint)) << 32;
+        NonZeroU64::new(u64::from_le_bytes(bits) ^ body ^ (made.0 / NAMING_PERIOD_MS))
     }
 
     /// Disk formats 4 and 5 kept both hashes whole.

@@ -115,11 +115,11 @@ pub async fn read_lines(
     let mut found = reservation.read(store, read).await?;
 
     let cart = found.decoded.clone();
-    let mut dated = oldest_writes(&cart);
+    let mut dated = cart.oldest_writes();
     dated.retain(|field, _| name_in(field).is_some());
     let placed = dated
         .iter()
-        .map(|(field, (time, _))| (paging.order.place(*time, field), *field, *time));
+        .map(|(field, (time, ..))| (paging.order.place(*time, field), *field, *time));
     let mut page = Vec::from_iter(placed.filter(|(place, ..)| *place > paging.after));
     page.sort_unstable();
     let next = (page.len() > paging.count)
@@ -143,17 +143,6 @@ pub async fn read_lines(
         degraded: found.degraded,
     })
     .into_response())
-}
-
-/// The time and the first dot of each field's oldest live write. The time is 0 if it is not known.
-pub fn oldest_writes(cart: &Row) -> BTreeMap<&[u8], (Timestamp, Dot)> {
-    let mut oldest = BTreeMap::new();
-    for (field, span, stamp) in cart.live_stamps() {
-        let write = (stamp.unwrap_or_default().made, span.first());
-        let known = oldest.entry(field).or_insert(write);
-        *known = write.min(*known);
-    }
-    oldest
 }
 
 /// `None` for a field that is not listed.

@@ -219,3 +219,36 @@ fn a_line_that_only_one_attempt_at_a_checkout_took_is_put_back_with_its_id() -> 
     );
     Ok(())
 }
+
+#[test]
+fn a_resent_add_has_one_id_on_both_sides_and_a_keyed_line_is_put_back_with_its_own() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
+    cluster.settle()?;
+    let [east, west] = &mut [NODE, "west-1"].map(|it| cluster.client(it));
+    let add = |http: &mut Client, item| {
+        let body = json!({"changes": [{"op": "add", "item": item, "quantity": 1}]});
+        (http.send_json("POST", "/v1/carts/ada", &[("Idempotency-Key", item)], &body)?).json()
+    };
+    cluster.cut_off(&cluster.names_in("west"))?;
+    add(west, "pen")?;
+    // Names change every two hours, which can come between the attempts at one of these.
+    let resent = ["hat", "mug"];
+    for item in resent {
+        add(west, item)?;
+        add(east, item)?;
+    }
+    let (lost, order) = (take(west, "ada", "order")?, take(east, "ada", "order")?);
+    assert_eq!(order["items"], json!({"hat": 1, "mug": 1}));
+    assert!(resent.iter().any(|it| lost["ids"][it] == order["ids"][it]));
+    cluster.heal()?;
+    cluster.wait_for("the pen to return", |_| {
+        ensure!((east.replicas("carts/ada")?.iter()).all(|it| it.1 == json!({"pen": 1})));
+        Ok(())
+    })?;
+    let ids = take(east, "ada", "next")?["ids"].take();
+    assert_eq!(ids, json!({"pen": lost["ids"]["pen"]}));
+    Ok(())
+}

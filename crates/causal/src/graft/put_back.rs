@@ -4,7 +4,7 @@
 
 use super::images;
 use crate::labels::{Kind, Label};
-use crate::{Actor, Dot, Dots, Row, details_of, makes_a_key};
+use crate::{Actor, Dot, Dots, Row, Stamp, details_of, makes_a_key};
 
 /// Stands for the source's key, which is never this.
 pub(super) const SAME_CART: &[u8] = b"\xffsame cart";
@@ -36,7 +36,15 @@ impl Row {
             let units = Dots::from_iter(units.map(|it| it.1)).lowest(count);
             parts.extend(units.spans().map(|it| Self::live(field, it)));
         }
-        let lines = Self::merge_all(&mut parts);
+        // A checkout knows a line by the name of its oldest write. Whoever saves the delta fills in the times.
+        let part = part.stamped_as_in(self);
+        let oldest = part.oldest_writes();
+        let lines = Self::merge_all(&mut parts).stamping(|field, _, _| {
+            Some(Stamp {
+                name: Some(oldest.get(field)?.2?),
+                ..Stamp::default()
+            })
+        });
         let details = Vec::from_iter(lines.lines().map(|it| details_of(it.field)));
         lines.merge(&(self.only_fields(details.iter().map(|it| &it[..]))).under_new_dots())
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use cartwheel_causal::{Allocation, Context, Plan, Row, Stamp, Timestamp};
 
 use crate::expiry::{self, RENEWAL_GRACE, Renewal, Review, Rules, is_expiry_field};
+use crate::idempotency::KeyedRequest;
 use crate::serve::{Findings, Occasion, Stamped};
 use crate::{Renewed, Time};
 
@@ -32,6 +33,8 @@ pub(super) struct Stamping {
     pub renewed: Option<Renewed>,
     /// Its home has stored an earlier attempt.
     pub is_retry: bool,
+    /// If its lines are to be named after that.
+    pub request: Option<KeyedRequest>,
 }
 
 impl Stamping {
@@ -147,7 +150,7 @@ impl Stamping {
             delta = delta.merge(&renewal.ending());
         }
         match &self.stamped {
-            Some(it) => with_stamp(delta, it.stamp, allocation),
+            Some(it) => self.with_stamp(delta, it.stamp, allocation),
             None => delta,
         }
     }
@@ -202,7 +205,7 @@ impl Stamping {
             _ => Renewed::InTime,
         });
         if let Some(stamp) = correction.stamp {
-            *delta = with_stamp(std::mem::take(delta), stamp, allocation);
+            *delta = self.with_stamp(std::mem::take(delta), stamp, allocation);
         }
         if !correction.ended.is_empty() {
             *delta = delta.merge(&correction.ended);
@@ -217,12 +220,13 @@ impl Stamping {
             false => delta.before(&self.ended).nameless(),
         }
     }
-}
 
-/// A write with no dots from an issuer has a stamp only if it is a graft.
-fn with_stamp(delta: Row, stamp: Stamp, Allocation { spans, .. }: &Allocation) -> Row {
-    let issued = Row::killing(spans.iter().copied());
-    expiry::stamped(delta, stamp, |span| {
-        issued.is_empty() || issued.has_seen(span)
-    })
+    /// A write with no dots from an issuer has a stamp only if it is a graft.
+    fn with_stamp(&self, delta: Row, stamp: Stamp, Allocation { spans, .. }: &Allocation) -> Row {
+        let issued = Row::killing(spans.iter().copied());
+        let name = self.request.and_then(|it| it.name_at(stamp.made));
+        expiry::stamped(delta, Stamp { name, ..stamp }, |span| {
+            issued.is_empty() || issued.has_seen(span)
+        })
+    }
 }

@@ -31,6 +31,7 @@ fn write(row: &Row, now: u64, changes: impl FnOnce(&Moment) -> Vec<Change>) -> R
         made: timestamp,
         born: Some(timestamp),
         is_amended: false,
+        name: None,
     };
     expiry::complete(&mut plan, Some(&context), &allocation, Some(stamp));
     let delta = expiry::delta(&plan, Some(&context), timestamp, &allocation);
