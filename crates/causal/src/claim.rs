@@ -349,8 +349,14 @@ impl Attempt {
             }
             clearing.extend([Row::killing([*dot]), claim.dots.without(&moved)]);
         }
-        let lines = &lines.before(&self.staying(cart, lines));
-        if !lines.runs.is_empty() {
+        let leaving = lines.before(&self.staying(cart, lines));
+        let raising = self.raising(cart, &lines.before(&leaving));
+        for (lines, stays) in [(&leaving, false), (&raising, true)] {
+            if lines.runs.is_empty() {
+                continue;
+            }
+            let mut dot = self.next_dot.first();
+            dot.counter += u64::from(stays);
             let record = Move::new(&self.guest, &self.shopper, lines, &earlier, now)
                 .dropping_only(&dropped)
                 .with(Notes {
@@ -358,10 +364,11 @@ impl Attempt {
                     has_missed_an_owner: self.has_missed_an_owner,
                     is_on_majority: !self.is_degraded,
                     prolongs: false,
+                    stays,
                     unsent: self.terms.outnumbered(&whole, lines, &cart.shown),
                 });
             // The lines go with it, since a copy that lacked one would take it for removed.
-            clearing.extend([record.at(self.next_dot), lines.clone()]);
+            clearing.extend([record.at(dot.span()), lines.clone()]);
             // What was superseded in these lines still has their names.
             let fields = lines.lines().map(|line| line.field);
             clearing.push(stored.only_fields(fields).ended().without(hidden));

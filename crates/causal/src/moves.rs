@@ -136,6 +136,15 @@ impl<'a> Moves<'a> {
         self.open.iter().map(|(_, it)| it)
     }
 
+    /// The guest's dots that have left it, or those that [stay](Notes::stays).
+    fn dots(&self, stay: bool) -> Row {
+        union(
+            self.all()
+                .filter(|it| it.notes.stays == stay)
+                .map(|it| &it.dots),
+        )
+    }
+
     /// When the last of them was made. They may be closed once the row has every write that was saved by then.
     pub fn last_made(&self) -> Option<Timestamp> {
         self.all().map(|it| it.made).max()
@@ -146,7 +155,7 @@ impl<'a> Moves<'a> {
         if self.open.is_empty() {
             return Row::default();
         }
-        let moved = self.guest.and_twins(&union(self.all().map(|it| &it.dots)));
+        let moved = self.guest.and_twins(&self.dots(false));
         let lowerings = self.guest.merge(&moved).idle_lowerings();
         moved
             .merge(&lowerings)
@@ -155,7 +164,7 @@ impl<'a> Moves<'a> {
 
     /// The delta that saves the moves again, with their lines.
     pub(crate) fn repeating(&self) -> Row {
-        among(self.guest, &self.hidden()).merge(&self.kept())
+        among(self.guest, &self.hidden().merge(&self.dots(true))).merge(&self.kept())
     }
 
     /// What a delta lacks, if it is to take nothing from a shopper: the grafts of the moved dots that it ends, as dead.
@@ -183,9 +192,10 @@ impl<'a> Moves<'a> {
     /// The dots of grafts that stay although the guest's have ended, as dead.
     fn kept(&self) -> Row {
         let kept = self.all().map(|it| {
-            let may_be_cut_off = it.notes.has_missed_an_owner || !it.notes.is_on_majority;
+            let may_be_unspared =
+                it.notes.stays || it.notes.has_missed_an_owner || !it.notes.is_on_majority;
             let keeps_all =
-                self.was_emptied(it) || (may_be_cut_off && self.guest.lost_a_line_since(it.made));
+                self.was_emptied(it) || (may_be_unspared && self.guest.lost_a_line_since(it.made));
             let was_edited = self.guest.edited_since(it.made);
             let fields = it.brought.labels.iter().map(|it| it.field);
             let staying = it
@@ -261,6 +271,12 @@ impl<'a> Moves<'a> {
             &self.guest.dead().merge(&self.kept()),
         );
         let surplus = given.without(due).without(&for_good);
+        let unremoved = self.dots(true).without(&self.guest.dead());
+        let surplus = surplus.without(&Row::killing(images_among(
+            &moves[0].guest,
+            &unremoved,
+            &surplus,
+        )));
         if surplus.is_empty() {
             return surplus;
         }

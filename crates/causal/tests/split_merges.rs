@@ -6,7 +6,8 @@ mod cart;
 use std::collections::BTreeSet;
 
 use cartwheel_causal::{
-    Attempt, Change, Moves, Receiver, Row, Span, Step, Terms, Timestamp, Value, details_of,
+    Allocation, Attempt, Change, Context, Moves, Plan, Receiver, Row, Span, Step, Terms, Timestamp,
+    Value, details_of,
 };
 use proptest::prelude::*;
 
@@ -927,9 +928,53 @@ fn removing_the_last_line_beside_a_replaced_twin_takes_nothing_back() {
     assert_eq!(quantities(&mut world)[1], 1, "the shopper has lost the hat");
 }
 
-mod known_issues {
-    use cartwheel_causal::{Context, Plan};
+/// A degraded merge with `max` raises the shopper's two mugs, and leaves the guest its own.
+fn raise_two_mugs(world: &mut World) {
+    let (mut cart, mut terms) = (Receiver::default(), Terms::default());
+    let ada = &mut world.sides[0].shoppers[ADA];
+    *ada = ada.merge(&Cart::default().write(9, &Row::default(), &[add("mug", 2)]));
+    (cart.shown, cart.is_degraded, terms.takes_larger) = (ada.clone(), true, true);
+    let before = mugs(&world.sides[0].shown());
+    world.merge_on(0, ADA, terms, &cart);
+    assert_eq!(mugs(&world.sides[0].shown()), before);
+}
 
+#[test]
+fn a_degraded_merge_with_max_follows_a_removal() {
+    for attempts in [1, 2] {
+        let mut world = World::with_guest(&[add("mug", 3), add("pen", 1)]);
+        world.write(1, &[remove("mug")]);
+        (0..attempts).for_each(|_| raise_two_mugs(&mut world));
+        assert_eq!(quantities(&mut world)[0], 2, "a removed unit came back");
+    }
+}
+
+/// As Redis commands make them, with a fresh context that nothing spares.
+#[test]
+fn no_later_edit_of_a_line_that_stayed_with_the_guest_takes_from_the_shopper() {
+    for first in [add("mug", 3), set("mug", 3)] {
+        for (edit, left) in [None, Some(1), Some(2), Some(4)].into_iter().enumerate() {
+            let mut world = World::with_guest(&[first.clone(), add("pen", 1)]);
+            world.large_side = Some(0);
+            raise_two_mugs(&mut world);
+            world.write(0, &[add("hat", 1)]);
+            let seen = world.sides[0].shown();
+            let lowering = seen.lowering(&Plan::default(), b"mug", 1).unwrap().change;
+            let edits = [remove("mug"), set("mug", 1), lowering, add("mug", 1)];
+            let mut plan = Plan::of([edits[edit].clone()]);
+            plan.began = Some(Timestamp(9));
+            let allocation = Allocation {
+                spans: [Span::named_after(b"edit")].into(),
+                ..Allocation::default()
+            };
+            world.sides[0].store(&plan.delta(Some(&Context::of(&seen)), &allocation));
+            let end = world.in_the_end();
+            assert_eq!([&end.shoppers[ADA], &end.guest].map(mugs), [Some(3), left]);
+        }
+    }
+}
+
+mod known_issues {
     use super::*;
 
     #[test]
@@ -961,27 +1006,12 @@ mod known_issues {
     }
 
     #[test]
-    #[should_panic = "a removed unit came back"]
-    fn a_degraded_merge_with_max_follows_a_removal() {
-        let mut world = World::with_guest(&[add("mug", 3), add("pen", 1)]);
+    #[should_panic = "a removed line came back"]
+    fn a_merge_follows_the_removal_of_the_guests_only_line() {
+        let mut world = World::with_guest(&[add("mug", 2)]);
         world.write(1, &[remove("mug")]);
-        let shown = Cart::default().write(9, &Row::default(), &[add("mug", 2)]);
-        world.sides[0].shoppers[ADA] = shown.clone();
-        let terms = Terms {
-            takes_larger: true,
-            ..Terms::default()
-        };
-        world.merge_on(
-            0,
-            ADA,
-            terms,
-            &Receiver {
-                shown,
-                is_degraded: true,
-                ..Receiver::default()
-            },
-        );
-        assert_eq!(quantities(&mut world)[0], 2, "a removed unit came back");
+        world.merge(0, ADA);
+        assert_eq!(quantities(&mut world)[0], 0, "a removed line came back");
     }
 
     #[test]

@@ -79,6 +79,19 @@ impl Attempt {
         Row::killing(with_details(lines, &staying).live_spans())
     }
 
+    /// Those of the `staying` lines by which `max` raises the cart's, if every node knows of moves that [stay](crate::moves::Notes::stays).
+    pub(super) fn raising(&self, cart: &Receiver, staying: &Row) -> Row {
+        if !(self.terms.takes_larger && self.are_removals_dated) {
+            return Row::default();
+        }
+        let sent = self
+            .terms
+            .fit(&staying.graft(&self.guest), staying, &cart.shown);
+        let sent = sent.without(&cart.shown.ended());
+        let raises = |item: &&[u8]| sent.has_line(item) && !self.terms.plain.contains(*item);
+        with_details(staying, &Vec::from_iter(items(staying).filter(raises)))
+    }
+
     /// Gives spurned lines new dots in the guest's cart, so that they can move again. A retry does not, since the shopper may have bought them.
     pub(super) fn renewing(
         &mut self,

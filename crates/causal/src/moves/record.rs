@@ -38,6 +38,8 @@ pub(crate) struct Notes {
     pub is_on_majority: bool,
     /// It moves nothing, and only [keeps the others open](Moves::prolonging).
     pub prolongs: bool,
+    /// Its lines stay with the guest too, where they show. Only an earlier removal takes back what they have brought.
+    pub stays: bool,
     /// The units of its graft that `max` left unsent, as dead.
     pub unsent: Row,
 }
@@ -61,7 +63,7 @@ impl Move {
             cart: cart.into(),
             made,
             dots: lines.seen(),
-            earlier: union(earlier.all().map(|it| &it.dots)).merge(&earlier.guest.shadows()),
+            earlier: earlier.dots(false).merge(&earlier.guest.shadows()),
             brought: without_values(brought),
             dropped: among(&dropped, &graft.dead()),
             notes: Notes::default(),
@@ -155,6 +157,7 @@ impl Notes {
             self.has_missed_an_owner,
             self.prolongs,
             self.is_on_majority,
+            self.stays,
         ];
         out.push((0..).zip(flags).map(|(bit, it)| u8::from(it) << bit).sum());
         out.extend(self.unsent.encode());
@@ -162,13 +165,19 @@ impl Notes {
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let (flags, unsent) = bytes.split_first()?;
-        let [is_partial, has_missed_an_owner, prolongs, is_on_majority] =
-            [0, 1, 2, 3].map(|bit| flags >> bit & 1 == 1);
+        let [
+            is_partial,
+            has_missed_an_owner,
+            prolongs,
+            is_on_majority,
+            stays,
+        ] = [0, 1, 2, 3, 4].map(|bit| flags >> bit & 1 == 1);
         Some(Self {
             is_partial,
             has_missed_an_owner,
             is_on_majority,
             prolongs,
+            stays,
             unsent: Row::decode(unsent).ok()?,
         })
     }
