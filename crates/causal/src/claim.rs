@@ -370,7 +370,7 @@ impl Attempt {
             // The lines go with it, since a copy that lacked one would take it for removed.
             clearing.extend([record.at(dot.span()), lines.clone()]);
             // What was superseded in these lines still has their names.
-            let fields = lines.lines().map(|line| line.field);
+            let fields = leaving.lines().map(|line| line.field);
             clearing.push(stored.only_fields(fields).ended().without(hidden));
             clearing.extend(earlier.are_too_many().then(|| earlier.closing()));
         }

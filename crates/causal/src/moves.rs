@@ -203,7 +203,16 @@ impl<'a> Moves<'a> {
                 .only_fields(fields.filter(|it| keeps_all || was_edited(it)));
             let live = self.guest.live_runs().take_while(|_| !staying.is_empty());
             let live = live.flat_map(|(label, span)| images(&it.guest, label, span));
-            staying.seen().without(&Row::killing(live))
+            let kept = staying.seen().without(&Row::killing(live));
+            if !it.notes.stays {
+                return kept;
+            }
+            let replaced = among(&it.dots, &self.guest.ended()).without(&self.guest.dead());
+            kept.merge(&Row::killing(images_among(
+                &it.guest,
+                &replaced,
+                &it.brought,
+            )))
         });
         Row::merge_all(&mut Vec::from_iter(kept))
     }

@@ -974,6 +974,19 @@ fn no_later_edit_of_a_line_that_stayed_with_the_guest_takes_from_the_shopper() {
     }
 }
 
+#[test]
+fn a_new_quantity_for_a_line_that_stayed_is_the_shoppers_after_the_next_merge() {
+    let mut world = World::with_guest(&[add("mug", 3), add("pen", 1)]);
+    raise_two_mugs(&mut world);
+    let mut guest = Cart::default();
+    guest.row = world.sides[0].guest.clone();
+    world.sides[0].store(&guest.write(1, &guest.row.clone().hiding_moves(), &[set("mug", 5)]));
+    let (mut cart, mut terms) = (Receiver::default(), Terms::default());
+    (cart.shown, terms.takes_larger) = (world.sides[0].shoppers[ADA].clone(), true);
+    world.merge_on(0, ADA, terms, &cart);
+    assert_eq!(quantities(&mut world)[0], 5);
+}
+
 mod known_issues {
     use super::*;
 

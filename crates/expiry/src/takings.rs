@@ -259,6 +259,25 @@ mod tests {
         assert_eq!([cart, order].map(|it| it.quantity(b"mug")), [0, 1]);
     }
 
+    mod known_issues {
+        use super::*;
+
+        /// The removal's context is from before the attempt that took the mug.
+        #[test]
+        #[should_panic = "a removed line is put back"]
+        fn a_line_that_was_removed_as_well_as_taken_is_not_put_back() {
+            let (mug, field) = (Row::live(b"mug", dots(1, 1)), b"mug"[..].into());
+            let removal = Plan::of([Change::Remove { field }])
+                .delta(Some(&Context::of(&mug)), &Allocation::default());
+            let cart = after([&mug, &Row::default()]).merge(&removal);
+            assert_eq!(
+                Taking::putting_back(&cart),
+                None,
+                "a removed line is put back"
+            );
+        }
+    }
+
     #[test]
     fn a_checkout_ends_old_records_only_for_room() {
         for (bytes, are_ended) in [(1, false), (MOST_BYTES_LEFT, true)] {
