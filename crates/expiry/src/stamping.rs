@@ -6,9 +6,7 @@
 
 use std::time::Duration;
 
-use cartwheel_causal::{
-    Allocation, Change, Row, Sign, Span, Stamp, Timestamp, is_item, makes_a_key,
-};
+use cartwheel_causal::{Allocation, Change, Row, Sign, Span, Stamp, Timestamp, makes_a_key};
 use serde::{Deserialize, Serialize};
 
 use super::Deadline;
@@ -72,12 +70,12 @@ pub fn stamp_of_attempt(copy: &Row, attempt: &Allocation) -> Option<Stamp> {
     (copy.live_stamps()).find_map(|(_, span, stamp)| stamp.filter(|_| dots.has_seen(span)))
 }
 
-/// A delta, with this stamp on those of its lines that are `own`. It may repeat others. Only items get its name, unless they have one.
+/// A delta, with this stamp on those of its lines that are `own`. It may repeat others. A line that has a name keeps it.
 pub fn stamped(delta: Row, stamp: Stamp, is_own: impl Fn(Span) -> bool) -> Row {
     delta.stamping(
         |field, span, old| match !is_expiry_field(field) && is_own(span) {
             true => Some(Stamp {
-                name: (old.and_then(|it| it.name).or(stamp.name)).filter(|_| is_item(field)),
+                name: old.and_then(|it| it.name).or(stamp.name),
                 ..stamp
             }),
             false => old,

@@ -12,7 +12,7 @@ use axum::http::Uri;
 use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD};
-use cartwheel_causal::{Dot, Field, MEMBERS, Row, SCORED_MEMBERS, Timestamp, increments_of};
+use cartwheel_causal::{Field, MEMBERS, Row, SCORED_MEMBERS, Timestamp, increments_of};
 use cartwheel_commands::scored_members;
 use serde::Serialize;
 use serde_json::value::RawValue;

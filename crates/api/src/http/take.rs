@@ -1,12 +1,13 @@
 //! `/v1/carts/KEY/take`: a checkout. It reads the cart, and in [its turn](node::InTurn) removes what it read and records that as a [`Taking`].
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
-use cartwheel_causal::{Dot, Row};
+use cartwheel_causal::Row;
 use cartwheel_protocol::errands::take::removal;
 use cartwheel_protocol::{self as node, Edit, Evidence, Found, Read, Refusal, Reply, Write};
 use cartwheel_ring::Key;
@@ -15,7 +16,6 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::extract::{self, IDEMPOTENCY_KEY, ParentKey, Query};
-use super::lines::oldest_writes;
 use super::parameters::{KeyPath, ReadQuery, WriteQuery};
 use super::{Cart, Problem, Reservation};
 use crate::check::{self, Wrong};
@@ -144,20 +144,25 @@ async fn take(
 }
 
 fn ids<'a>(key: &Key, lines: &'a Row) -> BTreeMap<&'a str, String> {
-    let named = |(field, (_, dot))| {
-        Some((
-            str::from_utf8(field).ok()?,
-            line_id(key, lines.origin_of(dot)),
-        ))
+    let identified = |(field, (_, dot, name)): (&'a [u8], (_, _, Option<NonZeroU64>))| {
+        let oldest = match name {
+            Some(name) => [&name.get().to_le_bytes(), field].concat(),
+            None => lines.origin_of(dot).to_bytes().into(),
+        };
+        Some((str::from_utf8(field).ok()?, line_id(key, &oldest)))
     };
-    oldest_writes(lines).into_iter().filter_map(named).collect()
+    lines
+        .oldest_writes()
+        .into_iter()
+        .filter_map(identified)
+        .collect()
 }
 
 /// A line is known by its oldest write, which later adds do not change.
-fn line_id(key: &Key, oldest: Dot) -> String {
+fn line_id(key: &Key, oldest: &[u8]) -> String {
     format!(
         "{:032x}",
-        u128::from_be_bytes(short_hash([key.as_bytes(), &oldest.to_bytes()]))
+        u128::from_be_bytes(short_hash([key.as_bytes(), oldest]))
     )
 }
 
@@ -170,7 +175,7 @@ fn short_hash(parts: [&[u8]; 2]) -> [u8; 16] {
 
 #[cfg(test)]
 mod known_issues {
-    use cartwheel_causal::Lane;
+    use cartwheel_causal::{Dot, Lane};
     use cartwheel_ring::Space;
 
     use super::*;

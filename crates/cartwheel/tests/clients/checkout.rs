@@ -221,7 +221,7 @@ fn a_line_that_only_one_attempt_at_a_checkout_took_is_put_back_with_its_id() -> 
 }
 
 #[test]
-fn a_resent_add_has_one_id_on_both_sides_and_a_keyed_line_is_put_back_with_its_own() -> Result<()> {
+fn a_resent_add_is_sold_under_one_id() -> Result<()> {
     let mut cluster = Cluster::start(Spec {
         nodes_per_dc: 2,
         ..Spec::new(BINARY)

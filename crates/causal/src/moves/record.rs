@@ -1,6 +1,6 @@
 //! One move, as the guest's row stores it.
 
-use super::{MOVES_FIELD, Moves, among, shortfall, union};
+use super::{MOVES_FIELD, Moves, among, shortfall};
 use crate::encoding::{Malformed, put, take};
 use crate::graft::{becomes_units, derived_actor, images};
 use crate::labels::Kind;

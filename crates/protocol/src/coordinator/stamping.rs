@@ -33,7 +33,7 @@ pub(super) struct Stamping {
     pub renewed: Option<Renewed>,
     /// Its home has stored an earlier attempt.
     pub is_retry: bool,
-    /// If its lines are to be named after that.
+    /// What its lines are named after, if its home says so.
     pub request: Option<KeyedRequest>,
 }
 
@@ -65,6 +65,7 @@ impl Stamping {
             stamped: plan.stamp.map(|stamp| Stamped {
                 stamp,
                 is_final: true,
+                is_named: false,
                 renewal: None,
             }),
             ..Self::default()
@@ -101,6 +102,7 @@ impl Stamping {
             self.stamped = Some(Stamped {
                 stamp,
                 is_final: false,
+                is_named: false,
                 renewal: None,
             });
         }
@@ -224,7 +226,11 @@ impl Stamping {
     /// A write with no dots from an issuer has a stamp only if it is a graft.
     fn with_stamp(&self, delta: Row, stamp: Stamp, Allocation { spans, .. }: &Allocation) -> Row {
         let issued = Row::killing(spans.iter().copied());
-        let name = self.request.and_then(|it| it.name_at(stamp.made));
+        let is_named = self.stamped.as_ref().is_some_and(|it| it.is_named);
+        let name = self
+            .request
+            .filter(|_| is_named)
+            .and_then(|it| it.name_at(stamp.made));
         expiry::stamped(delta, Stamp { name, ..stamp }, |span| {
             issued.is_empty() || issued.has_seen(span)
         })

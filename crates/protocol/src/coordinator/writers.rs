@@ -124,7 +124,7 @@ impl Writer {
             let rules = local.settings.level.rules_of_expiry();
             stamping = Stamping::of(&mut plan, context.as_ref(), instant(local), lifetime, rules);
             stamping.stamp_graft(&plan);
-            stamping.request = request.filter(|_| local.settings.level >= Level::V12);
+            stamping.request = request;
         }
         let may_be_outdated = has_old_context && key.space() == Space::Cart;
         let is_for_details =

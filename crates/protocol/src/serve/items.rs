@@ -249,11 +249,35 @@ pub(crate) struct Occasion {
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(from = "PackedStamped", into = "PackedStamped")]
 pub(crate) struct Stamped {
     pub stamp: Stamp,
     /// It is from a read or an earlier attempt, and is not to be amended.
     pub is_final: bool,
+    /// The write may begin a line, and is to have a [name](Stamp::name). Never before level 12.
+    pub is_named: bool,
     pub renewal: Option<Box<Renewal>>,
+}
+
+/// The two flags share the byte that was the first one's alone.
+type PackedStamped = (Stamp, u8, Option<Box<Renewal>>);
+
+impl From<PackedStamped> for Stamped {
+    fn from((stamp, flags, renewal): PackedStamped) -> Self {
+        Self {
+            stamp,
+            is_final: flags & 1 != 0,
+            is_named: flags & 2 != 0,
+            renewal,
+        }
+    }
+}
+
+impl From<Stamped> for PackedStamped {
+    fn from(it: Stamped) -> Self {
+        let flags = u8::from(it.is_final) | u8::from(it.is_named) << 1;
+        (it.stamp, flags, it.renewal)
+    }
 }
 
 /// A grant for each write, and the home's dead dots if they were asked for.

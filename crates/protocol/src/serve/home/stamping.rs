@@ -3,9 +3,10 @@
 use std::cell::OnceCell;
 use std::time::Duration;
 
-use cartwheel_causal::{Allocation, Row, Stamp, makes_a_key};
+use cartwheel_causal::{Allocation, Row, Stamp, is_item, makes_a_key};
 use cartwheel_ring::Key;
 
+use crate::Level;
 use crate::expiry::{self, Estimate, Renewal, Rules};
 use crate::serve::{Stamped, Standing, Turn, Wanted};
 
@@ -19,6 +20,7 @@ pub(super) struct Stamper<'a> {
     may_miss_a_write: bool,
     misses_an_owner: bool,
     rules: Rules,
+    has_names: bool,
     /// That of a write which ends nothing first.
     usual: OnceCell<Stamp>,
 }
@@ -41,6 +43,7 @@ impl<'a> Stamper<'a> {
                 || (holders.iter()).any(|it| turn.peers.link(it.node) != Standing::Silent),
             misses_an_owner: (owners.iter()).any(|it| turn.peers.link(*it) == Standing::Silent),
             rules: turn.settings.level.rules_of_expiry(),
+            has_names: turn.settings.level >= Level::V12,
             usual: OnceCell::new(),
         }
     }
@@ -69,8 +72,21 @@ impl<'a> Stamper<'a> {
             stamp,
             is_final: earlier_attempt
                 .is_some_and(|it| it.spans.iter().any(|dots| self.copy.has_seen(*dots))),
+            is_named: repeated
+                .map_or_else(|| self.needs_a_name(write, stamp), |it| it.name.is_some()),
             renewal,
         })
+    }
+
+    /// Whether a write that may be retried may become the oldest of a line. The copy's own may have expired or been moved.
+    fn needs_a_name(&self, write: &Wanted, stamp: Stamp) -> bool {
+        let may_hide_lines =
+            || self.copy.has_moves() || stamp.born.is_none_or(|it| it >= stamp.made);
+        let mut items = write.needs.iter().filter(|it| is_item(&it.field));
+        self.has_names
+            && write.request.is_some()
+            && items
+                .any(|it| it.value_bytes > 0 || !self.copy.has_line(&it.field) || may_hide_lines())
     }
 
     fn renewal(&self, write: &Wanted, stamp: Stamp, lifetime: Duration) -> Option<Renewal> {
