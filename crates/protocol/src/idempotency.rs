@@ -226,3 +226,16 @@ pub(crate) fn aliases_among<'a>(receipts: impl IntoIterator<Item = &'a Receipt>)
     };
     Row::merge_all(&mut Vec::from_iter(twins.map(aliasing)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A checkout's id is made of that name, and a shop rejects an id that it has sold.
+    #[test]
+    fn a_key_that_is_used_again_once_it_is_forgotten_gives_another_name() {
+        let name = |ms| KeyedRequest::of_hashes([7; 16], 1).name_at(Timestamp(ms));
+        assert_eq!(name(0), name(120_000));
+        assert_ne!(name(0), name(3 * 3_600_000));
+    }
+}
