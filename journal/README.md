@@ -273,7 +273,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Two checkouts both got the cart as its owner changed](bug-two-keepers-in-a-move.md) (fixed): the former keeper hands its turns over.
 - [A rolling change of R and W read stale](bug-rolling-change-of-quorums.md) (fixed): members tell each other their quorums.
 - [A bought item came back after an outage of a night](bug-receipts-age-in-a-long-outage.md) (fixed for up to 40 hours).
-- [Two checkouts can get one line under two ids](bug-one-line-has-two-ids.md) (open): one id for a line cannot show every overlap.
+- [Two checkouts can get one line under two ids](bug-one-line-has-two-ids.md) (fixed for a resent add): one id for a line cannot show every overlap.
 - [A line that two sides had merged came back, or counted twice](bug-bought-line-comes-back.md) (fixed): a correction now knows which copy is the double.
 - [An add turned another type into a hash](bug-adds-change-a-keys-type.md) (fixed): a read now decides whenever the home has another type.
 - [Adds to text or to another type were saved](bug-add-misses-a-type.md) (fixed, but for keyed adds): reports have the type, and such an add is taken back.

@@ -41,7 +41,9 @@ No read finds a removal that only fallbacks beyond a cut have (`max_does_not_rel
 
 ## Cost
 
-A line may stay in both carts until it is moved again. No move records such a line, so what `max` has added to it follows no removal (`a_degraded_merge_with_max_follows_a_removal`, expected to fail). A merge with `max` or `plain` waits for the farthest owner, which takes about 1.75 s as a cut begins, and reads twice while one is away. Giving new dots takes a few more rounds. A merge that is not degraded saves its last write on a majority, even with `w=1`.
+A line may stay in both carts until it is moved again. At first no move recorded such a line, so what `max` had added to it followed no removal. From level 12 a move that hides nothing does (`a_degraded_merge_with_max_follows_a_removal`).
+It follows no decrement or new quantity. The guest's copy still shows, and those have no date, so a later one would take from the shopper.
+ A merge with `max` or `plain` waits for the farthest owner, which takes about 1.75 s as a cut begins, and reads twice while one is away. Giving new dots takes a few more rounds. A merge that is not degraded saves its last write on a majority, even with `w=1`.
 
 ## Tests
 

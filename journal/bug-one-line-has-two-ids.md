@@ -1,6 +1,6 @@
 # Two checkouts can get one line under two ids
 
-*2027-01-09. Status: open. Found by independent testing by a model, of carts and of clients.*
+*2027-01-09. Status: fixed for a resent add, and open for an older one. Found by independent testing by a model, of carts and of clients.*
 
 ## How it showed
 
@@ -10,13 +10,23 @@ Both sides of a cut checked out one mug under different ids. Either its add had 
 
 The id is a hash of the line's oldest dot.
 
-## Why it is open
+## Fix for a resent add
+
+From level 12, a write with an idempotency key that may begin a line has a **name** in its stamp: 8 bytes of the hashes of its key and body. The id is made of that, and a line that is put back keeps it.
+
+A key may be used again once it is forgotten, and a shop that got an old id would drop a real sale. So the name includes the two-hour period in which the write was made. For the same reason, stamps that are joined lose their names.
+
+At first every keyed write had a name. That made it 55 bytes larger than a plain one for each replica, where a test allows 48. Now its home says whether it needs one, in a spare bit of its offer.
+A name costs 9 bytes for as long as its write is live.
+
+## Why the rest is open
 
 No single id can do. One side sells the first of two adds and later the second, which must have different ids. The other side sells both at once, and its id would have to equal each. The answer needs an id for each write, and a row does not know where one write ends.
 
-An id from the oldest write's idempotency key would cure the resent add. We did not build it. Each node forgets such keys at a time of its own, after three to six hours, so carts of that age would get two ids where they now get one.
-A cure for both is to keep a name for each write in the row, which is a new format and a new answer.
+Attempts in two periods still get two ids, which for a retry after 5 s is 1 in 1,440. So do twins that each side has merged into another cart, since a graft carries no name.
+
+We did not take the id from the write's receipt. Each node forgets those at a time of its own, so carts of that age would get two ids where they now get one.
 
 ## Tests
 
-`checkouts_that_share_only_a_later_add_get_one_id` is expected to fail.
+`a_resent_add_is_sold_under_one_id`. `checkouts_that_share_only_a_later_add_get_one_id` is expected to fail.

@@ -26,6 +26,11 @@ A strict `take` by default would have refused checkouts on the small side, and n
 Nobody knows which answer arrived, so a line that is put back may have been bought. Its id shows that, unless the line was lowered, or only a part of it came back, or its writes came through several nodes.
 In an outage a cart keeps up to 64 KiB of old records. One that passes that, in a split of over five minutes, can still lose such a line.
 
+## What remains
+
+A check of recorded requests found a line put back although a removal had named it too. That removal ends the same dots as the checkout, and so leaves no trace (`a_line_that_was_removed_as_well_as_taken_is_not_put_back`, expected to fail).
+We weighed two cures, and built neither. A removal's date does not say which units it saw, so to go by that would lose lines. And if each removal also ended the dots that its units would get, a cart would grow with its removals.
+
 ## Tests
 
 `a_line_that_only_one_attempt_at_a_checkout_took_is_put_back_with_its_id`, `what_one_attempt_alone_took_is_put_back_as_it_was`, `twins_that_were_put_back_go_once_they_are_known` and `a_checkout_ends_old_records_only_for_room`.

@@ -10,7 +10,7 @@ Three assertions of promises had been loosened or reversed, and are back as expe
 | Change | Verdict |
 |---|---|
 | `a_merge_follows_a_removal_that_a_later_clear_repeats` was reversed. Other tests gained a second line, so that a removal empties no cart | The design takes back whatever the guest had removed. [The departure](emptied-guests.md) is deliberate, but was no known issue. Restored |
-| `split_merges` lets ended lines stay after an emptying, and all of them if a lane shares a shadow. Its property of lowerings runs only on guests that are never emptied | The same departure. Nothing now checks lowerings beside a clear and a merge |
+| `split_merges` lets ended lines stay after an emptying, and all of them if a lane shares a shadow. Its property of lowerings runs only on guests that are never emptied | The same departure. The excuse for shared shadows has since gone, and a property checks lowerings beside emptyings |
 | Its ledger excuses `has_lost_its_rival`, and every removal once a retried add has ended | Both lose a line, and have expected failures. The second excuse is wider than its bug |
 | After a long pause, the first read gets 1.8 s, not 0.7 | A pause may cost a round trip, whoever else is down. Restored |
 | After one, an add with a quantity gets 2 s, not 0.7, in two stories | Likewise. Restored for the dead member, and not for the slow witness |
