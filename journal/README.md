@@ -403,6 +403,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [`HDEL` and `DEL` were refused for a whole outage](bug-removals-refused-after-a-restart.md) (fixed): they now take their context from a restarted owner's disk.
 - [A node that was cut off refused late](bug-late-refusal.md) (fixed in part): a node that hears nobody asks everybody, but waits longer after a slow pong. A fix for that refused writes on slow links, and was undone.
 - [A large cluster did not settle across a link that stayed full](bug-upkeep-keeps-a-link-full.md) (fixed in part): hints were put off for ever, pings bred, and upkeep ignored the link.
+- [A new owner listed its rows to the other owners](bug-new-owner-lists-its-rows.md) (fixed).
 - [Writes waited for what they could do without](bug-late-seeds.md) (fixed in part): four causes behind the late seeds.
 - [Reads are degraded just after an owner's clock has jumped](bug-degraded-after-a-clock-jump.md) (open): they were reads of all three owners, of which one was catching up.
 - [A write was refused without a try of a member that was back](bug-refused-without-a-try.md) (fixed).

@@ -31,6 +31,8 @@ A holder may send a member a few more copies of its state. An add that is saved 
 
 ## What is left
 
+The search then had 18 late seeds, of which six took 7 to 32 s. We traced those six, and each waited for announcements across slow links. One is 3000000000087, whose round trips of 8 s the first fix did not shorten.
+
 - **A degraded write waits for every member in reach**, for a few of its round trips. On a link that is full, that can be many seconds (4000000000118).
 - **It waits again for a member that was silent and comes back**, so cuts that come and go add up (1440). We did not excuse such a member for good. It may only be slow, and its reads would then miss the write.
 - **A node of a large cluster probes nobody ahead while its link seems full.** The wait for silence then begins only as the write turns short, and ends at 2.8 s (400000000153, 400000000110).

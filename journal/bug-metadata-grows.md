@@ -15,6 +15,11 @@ A row never forgets an actor, since forgetting [has lost writes before](shedding
 
 Growth with [overload](bug-overload-grows-a-hot-cart.md) and with [the adds to a large cart](bug-large-cart-runs-out-of-lanes.md) is fixed, unless an overload is so deep that nodes give up on each other. Contexts now [leave out spent dots](spent-dots.md). The rest has not been attempted.
 
+A simulated hot cart took 2,000 adds a second, a fifth of them keyed and sent through two nodes at once. After a pause, a kill and a cut its context had 635 bytes, but its row had 12 KB after 11.5 s, nearly all of it aliases.
+Attempts that reach one home before either is stored become twins too. Giving them the same dots has not been tried.
+
+The live hot cart with ever-new items once had 5,559 bytes on a fallback, on a busy machine. Two more runs there had at most 2,748, in hints that were about as large as the owners' rows, which reached 3,472. So that has not been explained.
+
 ## Tests
 
 These are expected to fail:

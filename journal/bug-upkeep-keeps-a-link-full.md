@@ -40,3 +40,8 @@ If only a few of many silent peers come back, and they say nothing, finding them
 ## What is left
 
 Seed 1000000000006, with 120 nodes and several thin links, is still expected not to settle. In its first 30 s its nodes give 30 MB to their streams, and what a stream has taken cannot be taken back.
+Its silent pairs now fall from 7,800 to 130 within 290 s, where the simulator gives up, with 89 partitions still catching up. What fills its links by then is mostly the comparisons of catching up, about ten a second from each node,
+and the member lists that each makes two nodes reconcile. Strain does not slow those yet. `a_large_cluster_has_given_right_answers_across_a_link_that_was_full` checks that seed's history, with its links mended at the end.
+
+**The founding of 600 nodes still runs away**, before any node could be strained. We followed it for 8 s. In the eighth, writes left their homes 4,800 times and made 2,300 episodes, and reads asked 117,000 holders, though 37 writes were saved.
+So late writes do not stay where they are for as long as the links are full, and every new holder fills them further. Nothing was tried against that, or against the hot cart's storm at that size.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use cartwheel_sim::search::{
     FIRST_EXPIRY_SEED, FIRST_FULL_CART_SEED, FIRST_LARGE_SEED, FIRST_MERGE_SEED,
     FIRST_OLD_CONTEXT_SEED, FIRST_OUTAGE_SEED, FIRST_RENEWAL_SEED, FIRST_REVERT_SEED, Report, run,
-    search,
+    run_and_mend, search,
 };
 
 #[global_allocator]
@@ -116,7 +116,7 @@ fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
     }
 }
 
-/// An open bug: see `journal/saving-in-time.md`.
+/// An open bug: see `journal/bug-upkeep-keeps-a-link-full.md`.
 const FULL_LINK_SEED: u64 = FIRST_LARGE_SEED + 6;
 
 #[test]
@@ -129,6 +129,12 @@ fn clusters_of_over_a_hundred_nodes_keep_the_promises() {
 #[should_panic(expected = "the cluster never settles")]
 fn a_large_cluster_settles_across_a_link_that_stays_full() {
     check(FULL_LINK_SEED..FULL_LINK_SEED + 1);
+}
+
+/// A run that never settles has neither its history nor its final copies checked.
+#[test]
+fn a_large_cluster_has_given_right_answers_across_a_link_that_was_full() {
+    run_and_mend(FULL_LINK_SEED);
 }
 
 #[test]

@@ -319,7 +319,9 @@ impl Syncs {
                 cursor: (comparison.head.map(|head| (head, comparison.since)))
                     .filter(|_| lens == Lens::Whole && purpose != Purpose::Inquiry),
             };
-            if root == sent || root == Print::EMPTY {
+            // The log of an owner that is moving in will list every row. Once it has them all, its tree says so in one hash.
+            let is_too_soon = theirs.is_owner && !theirs.has_moved_in() && root != sent;
+            if (root == sent || root == Print::EMPTY) && !is_too_soon {
                 synced.set_cursor(local);
             }
             // A replica that has yet to sync is fetching everything anyway.

@@ -100,6 +100,15 @@ fn run_past_late_writes(seed: u64) -> Run {
     play(world)
 }
 
+/// The same, but whatever is slow is mended as the shopping ends.
+pub fn run_and_mend(seed: u64) -> Run {
+    let mut world = World::new(seed, false);
+    world.cluster.late_writes = Some(Vec::new());
+    world.run_until(world.end);
+    world.cluster.heal();
+    play(world)
+}
+
 fn play(mut world: World) -> Run {
     world.run_until(world.end);
     if !world.households.is_empty() {

@@ -76,3 +76,31 @@ fn churn_during_an_outage_moves_no_more_than_twice_what_the_two_do_apart() {
         "far more has moved than differs: {together} bytes, against {apart}"
     );
 }
+
+/// Its log has every row that it has fetched, and the other owners have them all.
+#[test]
+fn a_new_owner_does_not_list_its_rows_to_the_other_owners() {
+    let shape = Shape {
+        partitions: 64,
+        repair_interval: seconds(60),
+        audit: false,
+        watches_disks: false,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    for number in 0..2000 {
+        cluster.save(A, &cart(&number.to_string()), add("mug", 1));
+    }
+    cluster.run_for(seconds(30));
+    let counts = |it: &Cluster| ["rows_fetched", "keys_pulled"].map(|name| it.counters().get(name));
+    let before = counts(&cluster);
+    cluster.join(0);
+    assert!(cluster.leave(B, A));
+    cluster.run_for(seconds(30));
+    let [moved, listed] = [0, 1].map(|it| counts(&cluster)[it] - before[it]);
+    assert!(moved > 500, "{moved} rows have moved");
+    assert!(
+        listed < moved / 10,
+        "{listed} keys were listed, for {moved} rows"
+    );
+}

@@ -1,0 +1,28 @@
+# A new owner listed its rows to the other owners
+
+*2027-01-09. Status: fixed.*
+
+## How it showed
+
+We simulated a join beside a leave, to see why `churn_sends_little_more_than_what_changed_owner` comes near its limit. No row was fetched twice, even with the sources paused.
+But each new owner sent both other owners the key and digest of every row that it had fetched. With rows of 130 bytes, that was a quarter of all that was sent.
+
+## Cause
+
+An owner that compared trees with the newcomer before its first row had come found it empty, and so took a cursor at the start of its log. Its next pull then read the whole move.
+
+## Fix
+
+An owner that is moving in gives a cursor only to one whose tree is the same. The others compare again once it has moved in.
+
+## Test
+
+`a_new_owner_does_not_list_its_rows_to_the_other_owners` lists 2,242 keys for 1,334 rows without the fix.
+
+## Cost
+
+One more comparison for each pair of owners, and a walk if writes are in flight.
+
+## What is left
+
+It is not what the live test meets, whose first round sent 1.30 times what moved before the fix, and 1.28 after, in one run each.
