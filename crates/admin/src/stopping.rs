@@ -33,6 +33,9 @@ pub(crate) struct Duties {
     /// See [`Node::quorums`].
     #[serde(default)]
     quorums: (usize, usize),
+    /// The members that it cannot reach.
+    #[serde(default)]
+    misses: BTreeSet<NodeId>,
     votes: Vec<u16>,
     covers: Vec<u16>,
     /// See [`Node::partitions_in_care`].
@@ -54,6 +57,9 @@ impl Duties {
             members_digest: node.members().digest(),
             stores: status.disk_works && !status.disk_is_full && !disk_hangs,
             quorums: node.quorums(),
+            misses: (status.members.iter().filter(|it| !it.reachable))
+                .map(|it| it.member.id())
+                .collect(),
             votes: votes().map(|it| it.0).collect(),
             covers: covers.map(|it| it.0).collect(),
             takes_care_of: in_care.map(|it| it.0).collect(),
@@ -178,6 +184,7 @@ fn judge(
         })
     };
     let (mut unreadable, mut degraded, mut missed) = (0, 0, BTreeSet::new());
+    let mut cut_off = BTreeSet::new();
     let mut all_caretakers = BTreeMap::<u16, Vec<NodeId>>::new();
     for (id, duties) in replies {
         for partition in &duties.takes_care_of {
@@ -226,6 +233,12 @@ fn judge(
             unreadable += 1;
             missed.extend(idle);
         }
+        let counted = Vec::from_iter(voters.iter().chain(&caretakers).copied());
+        let reaches_too_few = |one: &&NodeId| {
+            let misses = |other: &&NodeId| replies[*one].misses.contains(other);
+            counted.iter().filter(|it| !misses(it)).count() < r.max(2).min(counted.len())
+        };
+        cut_off.extend(counted.iter().filter(reaches_too_few));
     }
 
     let names = |nodes: &BTreeSet<NodeId>| {
@@ -243,6 +256,13 @@ fn judge(
             layout.partitions
         ));
     }
+    if !cut_off.is_empty() {
+        reasons.push(format!(
+            "Reads would fail or be degraded on {}, which cannot reach enough of the owners that stay.",
+            some_of(&names(&cut_off))
+        ));
+    }
+    missed.extend(cut_off);
     // Reads find a degraded write only on its holders and their backer. An owner that is down or full cannot be waited for.
     let stores = |id: &NodeId| staying(id).is_some_and(|it| it.stores);
     let debts = (stopping.iter().filter_map(|it| replies.get(it))).flat_map(|it| &it.owes);
@@ -341,6 +361,7 @@ mod tests {
                     .collect(),
                 covers: Vec::new(),
                 quorums: (0, 0),
+                misses: BTreeSet::new(),
                 takes_care_of: Vec::new(),
                 owes: BTreeSet::new(),
             };
@@ -376,6 +397,15 @@ mod tests {
         let mut cluster = Cluster::new();
         cluster.duties("b1").quorums = (3, 2);
         assert!(!cluster.ask("a0").can_stop && cluster.ask("b1").can_stop);
+    }
+
+    #[test]
+    fn a_node_is_needed_while_its_fellow_owners_cannot_reach_each_other() {
+        let mut cluster = Cluster::new();
+        cluster.duties("b0").misses.insert(NodeId::of("c0"));
+        let answer = cluster.ask("a0");
+        assert!(!answer.can_stop && !answer.is_final);
+        assert!(["a1", "b0", "c0"].iter().all(|it| cluster.ask(it).can_stop));
     }
 
     #[test]
