@@ -375,6 +375,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An owner behind a very slow link kept a cluster from settling](bug-slow-owner-makes-endless-pairs.md) (fixed).
 - [Joins or leaves in two data centers stopped reads](bug-overlapping-moves-stop-reads.md) (fixed).
 - [Moves in two data centers stopped scans, and any move held up exports](bug-moves-stop-scans.md) (fixed, but for imports, and exports with a member away).
+- [Joins, leaves and restarts in quick succession refused reads](bug-routine-changes-refuse-reads.md) (fixed, with one copy in each data center).
+- [`can-stop` said yes although the owners that stayed could not reach each other](bug-can-stop-ignores-links.md) (fixed).
 - [The slot map named a node whose port was closed](bug-slot-map-names-a-closed-port.md) (fixed).
 - [Writes were refused or late when a clock jumped again and again in a cut](bug-clock-jumps-refuse-writes.md) (fixed).
 - [A node that could not relabel its disk heard no peer](bug-unlabelled-disk-deafens-its-node.md) (fixed).

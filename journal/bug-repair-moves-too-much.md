@@ -34,3 +34,7 @@ In the second, a join and a leave move 576 copies. With no outage 582 rows are f
 ## Cost
 
 None yet.
+
+## The stuck joiner
+
+*2027-01-09.* The planted bug no longer brings it back, in ten seeds of ten. Its cause was never found, and [pulls](pulls.md) have since replaced the code that fetched those rows.

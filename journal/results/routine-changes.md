@@ -10,3 +10,15 @@ For ten minutes each data center had one join or leave after another, with up to
 | Build | Nodes | Joins | Leaves | Restarts | Commands | Refused | Wrong | Nil quantities | Slowest |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | Development, before [the fix for nil](../bug-previous-owners-give-a-quantity.md) | 9 | 38 | 41 | 66 | 188,936 | 0 | 0 | 41 | 1.04 s |
+| Development, after it | 9 | 40 | 41 | 63 | 188,634 | 0 | 0 | 0 | 1.52 s |
+| Release, `1c5bbd4f` | 9 | 43 | 43 | 64 | 190,082 | 0 | 0 | 0 | 1.00 s |
+| Release, `1c5bbd4f` | 30 | 70 | 71 | 97 | 96,476 | [1](../bug-routine-changes-refuse-reads.md) | 0 | 0 | 1.74 s |
+
+## With faults
+
+One run of nine nodes, before the fix for that refusal, also killed a node eleven times for 40 s, gave half of the restarted nodes new addresses, and had some shoppers use redis-py's cluster client. Of 181,394 commands:
+
+- Four adds counted twice, each within 2 s of a kill. That client [sends an add again](../../docs/known-issues.md#what-no-store-can-do).
+- Two commands failed while the only node in their client's map restarted.
+- One read got an error as a dead owner came back, 3 s after another node had moved. Its cause was not established.
+- Five merges took between 2 and 2.3 s.

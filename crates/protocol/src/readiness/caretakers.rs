@@ -4,6 +4,8 @@
 //! caretaker's data center begins to vote before it has **relieved** it. So the caretaker has every full write that
 //! its seat has counted toward. Reads find the short ones on their holders.
 //!
+//! One that gets the partition back is its own successor, and stays a caretaker until it votes.
+//!
 //! The role is in memory, like the vote that it comes from.
 
 use std::collections::BTreeMap;
@@ -57,11 +59,12 @@ impl Caretaking {
         &self,
         partition: Partition,
         owners: &Owners,
+        me: NodeId,
         is_near: impl Fn(NodeId) -> bool,
     ) -> Option<Fellows> {
         let last_owners = self.0.get(&partition)?;
         Some(Fellows::among(owners, |it| {
-            last_owners.contains(&it) || !is_near(it)
+            (it != me && last_owners.contains(&it)) || !is_near(it)
         }))
     }
 }

@@ -30,6 +30,7 @@ pub(crate) struct PartitionStates {
     pub everywhere: Everywhere,
     pub pairs: Pairs,
     pub caretaking: Caretaking,
+    has_one_seat_per_dc: bool,
 }
 
 impl PartitionStates {
@@ -46,6 +47,7 @@ impl PartitionStates {
             everywhere: Everywhere::default(),
             pairs: Pairs::default(),
             caretaking: Caretaking::default(),
+            has_one_seat_per_dc: layout.replicas_per_dc == 1,
         }
     }
 
@@ -95,8 +97,15 @@ impl PartitionStates {
                 let knows_of_holes = self.held_up.remove(&partition)
                     || was.wholeness == Wholeness::Holed
                     || self.holes.awaited(partition).is_some();
-                let must_hand_over =
-                    !is_owner && (knows_of_holes || was.ownership == Ownership::Owned || has_rows);
+                // Beside other seats in its data center, nobody would relieve it while it is an owner.
+                if !self.has_one_seat_per_dc {
+                    self.caretaking.end(partition);
+                }
+                let must_hand_over = !is_owner
+                    && (knows_of_holes
+                        || self.caretaking.includes(partition)
+                        || was.ownership == Ownership::Owned
+                        || has_rows);
                 self.set_ownership(
                     partition,
                     if must_hand_over {
@@ -122,7 +131,6 @@ impl PartitionStates {
                 self.strays.remove(&partition);
                 self.previous_owners
                     .change_hands(partition, was.readiness == Readiness::Quorum);
-                self.caretaking.end(partition);
                 lost_votes.extend((was.readiness == Readiness::Quorum).then_some(partition));
             }
             let now = self.of(partition);
@@ -369,6 +377,7 @@ impl PartitionStates {
         if self.catching_up.remove(&partition) {
             self.all[partition.index()].readiness = Readiness::Quorum;
             self.note_sync(partition);
+            self.caretaking.end(partition);
             self.previous_owners.forget_partition(partition);
             self.set_ownership(partition, Ownership::Owned, store);
             self.held_up.remove(&partition);

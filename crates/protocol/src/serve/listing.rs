@@ -289,7 +289,7 @@ impl Group {
         tally.outlook = poll.ask(turn, quorum::owners_wanted(&tally), question);
         if !tally.outlook.expects_first_reply
             && !quorum::has_votes(&tally)
-            && poll.add_caretakers(turn)
+            && poll.add_caretakers(turn, true)
         {
             tally.outlook = poll.ask(turn, quorum::owners_wanted(&tally), question);
         }

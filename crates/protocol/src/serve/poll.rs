@@ -25,6 +25,8 @@ use crate::readiness::Readiness;
 const MOST_HOLDERS_AT_ONCE: usize = 12;
 /// How far down each data center's preference list to look for a previous owner.
 const PREVIOUS_OWNERS_ASKED: usize = 4;
+/// And for a caretaker, before a read is refused. One may be further down, if the members before it were full.
+const CARETAKERS_SOUGHT: usize = 24;
 
 #[derive(Clone)]
 pub(crate) struct Poll {
@@ -219,6 +221,25 @@ impl Poll {
         self.voices.iter().filter(is_new).map(|it| it.node)
     }
 
+    /// Whether it is short of `r` votes in a move, and so many owners have answered. A seat has no vote for a moment as it is handed over.
+    pub fn awaits_newcomers(&self, turn: &Turn, r: usize) -> bool {
+        self.newcomers().next().is_some()
+            && turn.peers.has_met_a_voter()
+            && self.votes(turn) < r
+            && self
+                .owners
+                .iter()
+                .filter(|it| self.has_replied(**it))
+                .count()
+                >= r
+    }
+
+    /// Whether no owner that has replied is being asked again.
+    pub fn has_idle_owners(&self) -> bool {
+        let mut voices = self.owners.iter().filter_map(|it| self.voice(*it));
+        voices.all(|it| it.replied.is_none() || it.awaited.is_none() && !it.is_due)
+    }
+
     /// Whether a [cover](crate::pairs) has voted, and is to count twice since no other voter is prompt. It is not while the others are
     /// both only late: this node may have just been cut off with it.
     pub fn is_covered(&self, turn: &Turn) -> bool {
@@ -280,19 +301,26 @@ impl Poll {
     /// When every owner of a partition is new at once, only those they took over from can answer.
     pub fn add_previous_owners(&mut self, turn: &Turn) {
         for dc in 0..turn.view.count_dcs() {
-            self.add_previous_owners_in(turn, dc, |_| true);
+            self.add_previous_owners_in(turn, dc, PREVIOUS_OWNERS_ASKED, |_| true);
         }
     }
 
     /// Asks those who may count in place of the owners that are still moving in. Says whether any had not been asked.
-    pub fn add_caretakers(&mut self, turn: &Turn) -> bool {
-        let newcomers = self
-            .newcomers()
-            .filter(|_| turn.settings.level >= Level::V12);
+    pub fn add_caretakers(&mut self, turn: &Turn, may_be_refused: bool) -> bool {
+        // In a founding all owners are new, and there is no caretaker.
+        let may_seek_far =
+            may_be_refused && turn.peers.has_met_a_voter() && !turn.peers.is_congested();
+        turn.settings.level >= Level::V12
+            && (self.seek_caretakers(turn, PREVIOUS_OWNERS_ASKED)
+                || may_seek_far && self.seek_caretakers(turn, CARETAKERS_SOUGHT))
+    }
+
+    fn seek_caretakers(&mut self, turn: &Turn, depth: usize) -> bool {
         let is_in_reach = |node| turn.peers.standing(node, Duty::Reading) != Standing::Silent;
         let mut added = 0;
-        for newcomer in SmallVec::<[_; 3]>::from_iter(newcomers) {
-            added += self.add_previous_owners_in(turn, turn.view.dc_of(newcomer), is_in_reach);
+        for newcomer in SmallVec::<[_; 3]>::from_iter(self.newcomers()) {
+            added +=
+                self.add_previous_owners_in(turn, turn.view.dc_of(newcomer), depth, is_in_reach);
         }
         added > 0
     }
@@ -302,10 +330,11 @@ impl Poll {
         &mut self,
         turn: &Turn,
         dc: usize,
+        depth: usize,
         suits: impl Fn(NodeId) -> bool,
     ) -> usize {
         let (partition, ring) = (self.partitions[0], turn.view.ring());
-        let depth = turn.settings.layout.replicas_per_dc + PREVIOUS_OWNERS_ASKED;
+        let depth = turn.settings.layout.replicas_per_dc + depth;
         let mut added = 0;
         for node in ring.preference_list(dc, partition).take(depth) {
             if !self.has_turned_to(node) && suits(node) {

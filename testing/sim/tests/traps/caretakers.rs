@@ -146,6 +146,21 @@ fn a_caretaker_and_its_successor_never_both_count() {
 }
 
 #[test]
+fn a_caretaker_that_gets_its_partition_back_counts_until_it_votes() {
+    let (mut cluster, keys) = stocked(Shape::default());
+    let joiners = join_slowly(&mut cluster, &[0, 1]);
+    let key = key_of_all(&cluster, &keys, &joiners);
+    cluster.hold(|it| it.is(Kind::Compare));
+    assert!(joiners.iter().all(|it| cluster.leave(*it, A)));
+    cluster.run_for(seconds(3));
+    assert_shopping_goes_on(&mut cluster, &keys);
+    cluster.release();
+    cluster.settle();
+    assert!(!cluster.hosts().any(|it| takes_care(&cluster, it, &key)));
+    cluster.finish();
+}
+
+#[test]
 fn no_read_that_is_under_way_fails_for_a_change_of_owners() {
     let (mut cluster, keys) = stocked(Shape::default());
     let changes: [&dyn Fn(&mut Cluster); 2] = [&|it| _ = it.join_with_care(1), &|it| {
@@ -316,6 +331,23 @@ fn a_caretaker_lists_no_partition_in_which_it_has_been_relieved() {
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic = "the read has no quorum"]
+    fn joins_that_are_undone_stop_no_reads_where_one_data_center_has_all_the_copies() {
+        let (mut cluster, keys) = stocked(Shape {
+            datacenters: 1,
+            replicas_per_dc: 3,
+            nodes_per_dc: 4,
+            ..Shape::default()
+        });
+        let joiners = join_slowly(&mut cluster, &[0, 0]);
+        let key = key_of_all(&cluster, &keys, &joiners);
+        cluster.hold(|it| it.is(Kind::Compare));
+        assert!(joiners.iter().all(|it| cluster.leave(*it, A)));
+        cluster.run_for(seconds(3));
+        assert_eq!(cluster.shows(A, &key), "1 mug", "the read has no quorum");
+    }
 
     #[test]
     #[should_panic = "it waits for the move"]

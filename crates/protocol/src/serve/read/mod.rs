@@ -388,7 +388,14 @@ impl Reading {
         if awaits_token {
             wake.by(self.next_round);
         }
-        if (self.poll.is_idle() || awaits_token) && turn.now >= self.next_round {
+        // One that was asked as a possible caretaker may have just stopped.
+        let awaits_newcomers = self.poll.awaits_newcomers(turn, tally.r);
+        let is_idle = self.poll.is_idle() || awaits_newcomers && self.poll.has_idle_owners();
+        tally.awaits_ring |= awaits_newcomers
+            && tally.is_strict
+            && !tally.takes_any_copy
+            && tally.age < RING_PATIENCE;
+        if (is_idle || awaits_token) && turn.now >= self.next_round {
             self.poll.repeat(!tally.has_tokens);
         }
         // A founding leaves a dozen holders and previous owners, and without an owner's copy none of them can help.
@@ -407,7 +414,7 @@ impl Reading {
         } else if tally.has_copy
             && !tally.outlook.expects_first_reply
             && !quorum::has_votes(&tally)
-            && self.poll.add_caretakers(turn)
+            && self.poll.add_caretakers(turn, tally.is_strict)
         {
             self.ask(turn, &mut tally);
         } else if is_waiting_long && self.wants_clock(turn) {

@@ -55,7 +55,7 @@ pub(crate) struct Tally {
     pub outlook: Outlook,
     /// It has its votes, and the panel has been asked.
     pub awaits_backing: bool,
-    /// An owner has another ring, and will not for long.
+    /// An owner has another ring, and will not for long. Or it may be about to vote under a new one.
     pub awaits_ring: bool,
 }
 

@@ -465,7 +465,11 @@ impl Reading {
             .iter()
             .copied()
             .filter(|it| !holders.contains(it));
-        let others = others.chain(self.poll.caretakers(turn));
+        let others = others.chain(
+            self.poll
+                .caretakers(turn)
+                .filter(|it| !self.poll.owners.contains(it)),
+        );
         let needed = wanted.saturating_sub(holders.len()).max(1);
         let mut round = Round::new(turn, request, bytes, others, needed);
         for awaited in &mut round.awaited {

@@ -81,11 +81,12 @@ impl Turn<'_> {
             self.view.ring().owners(partition),
         );
         let is_near = |node| self.view.dc_of(node) == self.dc;
-        let tenure = match (self.partitions.caretaking).fellows(partition, &owners, is_near) {
-            Some(fellows) if !self.may_be_reverted => Tenure::Caretaker(fellows),
-            _ if state.has_moved_in() => Tenure::MovedIn,
-            _ => Tenure::None,
-        };
+        let tenure =
+            match (self.partitions.caretaking).fellows(partition, &owners, self.me, is_near) {
+                Some(fellows) if !self.may_be_reverted => Tenure::Caretaker(fellows),
+                _ if state.has_moved_in() => Tenure::MovedIn,
+                _ => Tenure::None,
+            };
         Vote {
             run: self.run,
             owners: owners.digest(),
