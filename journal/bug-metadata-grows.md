@@ -20,6 +20,8 @@ Attempts that reach one home before either is stored become twins too. Giving th
 
 The live hot cart with ever-new items once had 5,559 bytes on a fallback, on a busy machine. Two more runs there had at most 2,748, in hints that were about as large as the owners' rows, which reached 3,472. So that has not been explained.
 
+Thirty real nodes on four shared cores were offered 5,000 writes a second to one cart. Its context had 3,675 bytes before any fault, 14,654 after its owners had been paused fifteen times, and 14,667 at rest. That was not traced.
+
 ## Tests
 
 These are expected to fail:

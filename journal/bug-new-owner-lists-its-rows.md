@@ -26,3 +26,4 @@ One more comparison for each pair of owners, and a walk if writes are in flight.
 ## What is left
 
 It is not what the live test meets, whose first round sent 1.30 times what moved before the fix, and 1.28 after, in one run each.
+Nor is it work left over from loading the carts: in a run of seven rounds, the three joins beside a leave sent 1.30, 1.26 and 1.20 times, and the other rounds 1.15 to 1.21. The cause of that difference was not found.
