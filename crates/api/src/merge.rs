@@ -104,12 +104,9 @@ impl<Memory: ReplyMemory + Sync> errand::Door for Door<'_, '_, Memory> {
         Ok((store::found(outcome)?, permit))
     }
 
-    async fn read_shopper(&self, read: Read) -> Option<Reply> {
+    async fn call(&self, request: Request) -> Option<Reply> {
         let client = self.memory.client();
-        client
-            .call(&self.store.handle, Request::Read(read))
-            .await
-            .ok()
+        client.call(&self.store.handle, request).await.ok()
     }
 
     async fn write(&self, write: Write) -> Result<Saved, Failure> {

@@ -53,6 +53,7 @@ pub fn doubts(copy: &Row, delta: &Row, home: Belief, clock: impl FnOnce() -> Tim
     if !elsewhere && !is_involved(copy) && !is_involved(delta) {
         return false;
     }
+    let ends_a_merge = delta.has_moves();
     let (copy, delta) = (&*copy.hiding_moves(), &*delta.hiding_moves());
     let (birth, own) = (
         latest_birth(lines(copy)),
@@ -70,7 +71,7 @@ pub fn doubts(copy: &Row, delta: &Row, home: Belief, clock: impl FnOnce() -> Tim
         _ if may_have_expired(copy, clock()) => true,
         Some(own) => others.any(|it| it.outlasts(&own)),
         // An emptying has left a deadline. A clear does that whenever its entry or its context says that it may have passed.
-        None if !delta.dead().shadows().is_empty() => true,
+        None if ends_a_merge || !delta.dead().shadows().is_empty() => true,
         None if made.peek().is_some() => made.any(|(_, it)| it.born != birth),
         None => home.beside.is_none() || lines(copy).all(|(span, _)| delta.has_seen(span)),
     }
@@ -143,6 +144,8 @@ pub struct Review<'a> {
     pub ends_first: &'a Row,
     /// The deadlines that it has seen, if it clears the cart. It has spared them if one may have passed.
     pub cleared: &'a Row,
+    /// It ends a merge that moved all that the cart had when that began.
+    pub empties: bool,
     /// The merge of the replicas' outlines from before the write, if any had a doubt, and one of the home's from any time.
     pub outlines: Option<(&'a Row, &'a Row)>,
     /// The latest of their clocks.
@@ -241,6 +244,9 @@ impl Review<'_> {
                 .or_else(|| self.stamp_of_a_set(own?, before, homes));
             let spared = common(&cart.yet_to_pass(), self.cleared);
             correction.ended = correction.ended.merge(&spared);
+            if self.empties {
+                correction.ended = correction.ended.merge(&cart.older_than_every_line());
+            }
         }
         correction
     }

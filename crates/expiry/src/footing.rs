@@ -113,15 +113,19 @@ impl Lifetime {
             && !row.has_line(STRING_FIELD)
     }
 
-    /// Nor is it ever an orphan. A line from before the cart's `last_end` does not show that the cart was never empty.
+    /// Nor is it ever an orphan.
     pub fn is_orphan(&self, row: &Row, last_end: Option<Deadline>) -> bool {
+        self.is_shaken(row) && !self.has_witness(row, last_end)
+    }
+
+    /// Whether the key has a string, or a line from when it was given. One from before the cart's `last_end` does not count.
+    pub fn has_witness(&self, row: &Row, last_end: Option<Deadline>) -> bool {
         let is_witness =
             |made| later(made, SKEW) < self.born_before && last_end < Some(Deadline::At(made));
         let gone = || row.dead().merge(&row.hidden_by_moves().unwrap_or_default());
-        self.is_shaken(row)
-            && !lines(row).any(|(_, it)| is_witness(it.made))
-            && self.covered.without(&gone()).is_empty()
-            && !row.has_line(STRING_FIELD)
+        lines(row).any(|(_, it)| is_witness(it.made))
+            || !self.covered.without(&gone()).is_empty()
+            || row.has_line(STRING_FIELD)
     }
 
     /// The birth for a write that knows of the checkout which missed this deadline, and joins what that has left.

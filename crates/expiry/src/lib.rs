@@ -31,7 +31,7 @@ pub use amending::{Belief, Correction, Review, doubts, is_of_two_carts, outline,
 pub use old_rows::conversion;
 pub use readings::{Clocks, Evidence};
 pub use records::{DEADLINE, Deadline, is_expiry_field, may_have_expired};
-pub use signs::{Rules, flags, with_signs};
+pub use signs::{Rules, dots_of_lines, flags, with_signs};
 pub use stamping::{Renewal, stamp_at_home, stamp_of_attempt, stamped};
 pub use takings::Taking;
 pub use timeline::{falls_due, unexpired};

@@ -82,6 +82,7 @@ impl World {
             renewal: None,
             ends_first,
             cleared: &context.map(|it| cleared(&plan, it)).unwrap_or_default(),
+            empties: false,
             outlines: is_doubted.then_some(outlines),
             clock: now,
             began: now,

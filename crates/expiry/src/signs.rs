@@ -52,7 +52,8 @@ fn given(delta: &Row, allocation: &Allocation) -> Row {
     Row::killing(own.map(|(dots, _)| dots))
 }
 
-fn dots_of_lines(row: &Row) -> Row {
+/// The dots that make a key exist, as dead.
+pub fn dots_of_lines(row: &Row) -> Row {
     Row::killing(lines(row).map(|(dots, _)| dots))
 }
 

@@ -133,11 +133,14 @@ impl Renewal {
         }
         let mut births = vec![stamp.born?];
         let mut has_a_line = makes_a_line;
-        for (field, _, stamp) in copy.hiding_moves().live_stamps() {
+        // Their stamps do not show that these came first.
+        let mut youngest = Vec::new();
+        for (field, dots, stamp) in copy.hiding_moves().live_stamps() {
             if makes_a_key(field) {
                 // Only a deadline that names them could take the others.
                 let stamp = stamp.filter(|it| it.made <= end)?;
                 births.extend(stamp.born.filter(|it| *it >= now && !births.contains(it)));
+                youngest.extend((now <= later(stamp.made, SKEW)).then_some(dots));
                 has_a_line = true;
             }
         }
@@ -145,6 +148,7 @@ impl Renewal {
         (has_a_line && !copy.has_line(DATING) && !copy.has_line(LAPSE)).then(|| Self {
             lifetime: Lifetime {
                 since,
+                covered: Row::killing(youngest),
                 given: Some(now),
                 born_before: now,
                 births,

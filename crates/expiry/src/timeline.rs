@@ -279,11 +279,14 @@ impl<'a> Timeline<'a> {
         let spell = self
             .coming()
             .filter(|it| is_empty && !self.counts(it, &is_heeded));
-        let lifetimes = spell.into_iter().flat_map(|spell| &spell.lifetimes);
-        let may_take = lifetimes.filter(|(_, it)| !it.is_blank() && it.until != Deadline::Never);
-        Row::killing(
-            may_take.flat_map(|(dots, it)| it.first().map(Dot::span).into_iter().chain([*dots])),
-        )
+        dropping(spell)
+    }
+
+    /// The same, if the cart has no line from when any of them was given.
+    pub(super) fn older_than_every_line(&self) -> Row {
+        let has_witness =
+            |it: &Lifetime| it.has_witness(&self.row, self.last_end().map(Deadline::At));
+        dropping(self.coming().filter(|it| !it.lifetimes().any(has_witness)))
     }
 
     fn ends(&self) -> impl DoubleEndedIterator<Item = Timestamp> {
@@ -455,6 +458,14 @@ impl<'a> Timeline<'a> {
             Dating::all_in(&self.row).filter(|(_, it)| common(&it.deadlines, deadlines).is_empty());
         apart.map(|(dots, _)| dots).collect()
     }
+}
+
+fn dropping(spell: Option<&Spell>) -> Row {
+    let lifetimes = spell.into_iter().flat_map(|spell| &spell.lifetimes);
+    let may_take = lifetimes.filter(|(_, it)| !it.is_blank() && it.until != Deadline::Never);
+    Row::killing(
+        may_take.flat_map(|(dots, it)| it.first().map(Dot::span).into_iter().chain([*dots])),
+    )
 }
 
 pub(super) fn just_after(Timestamp(time): Timestamp) -> Timestamp {

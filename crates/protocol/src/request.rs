@@ -125,6 +125,8 @@ pub struct Write {
     pub turn: Option<InTurn>,
     /// It has no changes, and takes its turn as if it had been overtaken. The reply is [`Saved`] if no home gives turns, and a refusal if the line is too long.
     pub only_holds: bool,
+    /// It ends a merge that moved all that the cart had. Any other line came during that merge, and so begins a new cart.
+    pub empties: bool,
     /// Gives the cart a deadline so long after the write, with no read. It must have no context and no idempotency key, and may have no changes.
     pub lifetime: Option<Duration>,
     /// The driver fills it in, if the write [assigns](Self::assigns) anything and its client has left it at 0.
@@ -145,6 +147,7 @@ impl Write {
             takes_turn: false,
             turn: None,
             only_holds: false,
+            empties: false,
             lifetime: None,
             timestamp: Timestamp::default(),
         }

@@ -27,6 +27,7 @@ pub(super) struct Stamping {
     occasion: Option<Occasion>,
     stamped: Option<Stamped>,
     cleared: Row,
+    empties: bool,
     is_reviewed: bool,
     /// The records that a correction has ended. They are no part of what the client wrote.
     ended: Row,
@@ -73,11 +74,12 @@ impl Stamping {
     }
 
     /// A graft asks no home for dots, so which cart it joins is left to its merge's read, or else to its replicas and readers.
-    pub fn stamp_graft(&mut self, plan: &Plan) {
+    pub fn stamp_graft(&mut self, plan: &Plan, empties: bool) {
         // To the guest's cart, a merge is the removal of the lines that it moves.
         if let Some(clearing) = plan.graft().filter(|it| it.has_moves())
             && let Some(occasion) = &mut self.occasion
         {
+            self.empties = empties;
             occasion.ends_first = clearing
                 .hiding_moves()
                 .hidden_by_moves()
@@ -186,6 +188,7 @@ impl Stamping {
             renewal: self.renewal(),
             ends_first: &occasion.ends_first,
             cleared: &self.cleared,
+            empties: self.empties,
             outlines: findings
                 .outlines
                 .as_deref()

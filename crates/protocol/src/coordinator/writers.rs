@@ -102,6 +102,7 @@ impl Writer {
             takes_turn,
             turn,
             lifetime,
+            empties,
             ..
         } = write;
         let (mut plan, value) = match edit {
@@ -123,8 +124,8 @@ impl Writer {
         if key.space() == Space::Cart {
             let rules = local.settings.level.rules_of_expiry();
             stamping = Stamping::of(&mut plan, context.as_ref(), instant(local), lifetime, rules);
-            stamping.stamp_graft(&plan);
             stamping.request = request;
+            stamping.stamp_graft(&plan, empties);
         }
         let may_be_outdated = has_old_context && key.space() == Space::Cart;
         let is_for_details =

@@ -3,11 +3,15 @@
 //! An [`Attempt`] has the rules, and this module makes its reads and writes. Claims are saved on a majority of the
 //! guest's owners, and that cart is read from a majority, so of two attempts one sees the other. With fewer in reach the merge is
 //! degraded, and moves what it can see. Either way it leaves [a record](Moves), by which the store corrects it.
+//!
+//! Both carts are [held](Holds) for the last read and the writes that follow from it, so no edit in this data center comes between.
 
 use cartwheel_causal::{Attempt, Change, KeyType, Moves, Receiver, Row, Step, Terms, Timestamp};
 use cartwheel_ring::Key;
 
-use crate::{Edit, Evidence, Found, Level, Read, Refusal, Reply, Saved, Source, Write};
+use super::holds::Holds;
+use crate::expiry;
+use crate::{Edit, Evidence, Found, Level, Read, Refusal, Reply, Request, Saved, Source, Write};
 
 /// An attempt claims anew when its lines have changed under it, but only so often.
 const MOST_READS: usize = 9;
@@ -56,7 +60,7 @@ pub trait Door {
         bytes: Option<usize>,
     ) -> impl Future<Output = Result<(Found, Self::Permit), Self::Failure>>;
     /// None if the node gives no reply.
-    fn read_shopper(&self, read: Read) -> impl Future<Output = Option<Reply>>;
+    fn call(&self, request: Request) -> impl Future<Output = Option<Reply>>;
     fn write(&self, write: Write) -> impl Future<Output = Result<Saved, Self::Failure>>;
     fn is_refusal(failure: &Self::Failure) -> bool;
 
@@ -104,11 +108,25 @@ struct Move<Permit> {
     /// Says which cart the graft joins, if a read could tell.
     stamp: Option<Change>,
     clearing: Row,
+    /// The clearing leaves no line that the guest had when the attempt began.
+    empties: bool,
     _permit: Permit,
 }
 
 impl Merge {
     pub async fn run<D: Door>(&self, door: &D, random: u64) -> Result<Merged, D::Failure> {
+        let mut holds = Holds::new(random);
+        let outcome = self.attempt(door, &mut holds, random).await;
+        holds.release(door).await;
+        outcome
+    }
+
+    async fn attempt<D: Door>(
+        &self,
+        door: &D,
+        holds: &mut Holds,
+        random: u64,
+    ) -> Result<Merged, D::Failure> {
         let mut attempt = Attempt::new(
             self.cart.as_bytes(),
             self.guest.as_bytes(),
@@ -117,9 +135,10 @@ impl Merge {
         );
         attempt.terms = self.terms.clone();
         attempt.are_removals_dated = door.level() >= Level::V12;
-        let planned = match self.claim(door, &mut attempt).await {
+        let planned = match self.claim(door, holds, &mut attempt).await {
             Ok(planned) => planned,
             Err(failure) => {
+                holds.release(door).await;
                 // If this fails too, the claim stays until the merge is repeated.
                 _ = (self.save_claim(door, attempt.withdrawal(), false)).await;
                 return Err(failure);
@@ -137,8 +156,8 @@ impl Merge {
             degraded: attempt.is_degraded,
         };
         if !planned.graft.is_empty() {
-            let mut saved = door
-                .write(write(&self.cart, planned.graft, planned.stamp))
+            let mut saved = holds
+                .write(door, write(&self.cart, planned.graft, planned.stamp))
                 .await?;
             door.remember(&self.cart, &mut saved);
             merged.degraded |= saved.degraded;
@@ -146,11 +165,12 @@ impl Merge {
         }
         if !planned.clearing.is_empty() {
             let mut write = write(&self.guest, planned.clearing, None);
+            write.empties = planned.empties;
             // A later edit of the guest's cart spares the shopper's lines only if it meets the move.
             if !merged.degraded {
                 write.w = self.w.map(|w| w.max(majority(door)));
             }
-            let mut saved = door.write(write).await?;
+            let mut saved = holds.write(door, write).await?;
             saved.delta = saved.delta.hiding_moves().into_owned();
             door.remember(&self.guest, &mut saved);
             merged.degraded |= saved.degraded;
@@ -162,14 +182,17 @@ impl Merge {
     async fn claim<D: Door>(
         &self,
         door: &D,
+        holds: &mut Holds,
         attempt: &mut Attempt,
     ) -> Result<Move<D::Permit>, D::Failure> {
         // A degraded read may miss the attempt's own claims.
         let mut claims = Row::default();
         let [to_guest, to_cart] = [&self.guest, &self.cart].map(|it| door.own_writes_so_far(it));
+        let (mut first_lines, mut chosen) = (None, Row::default());
         for _ in 0..MOST_READS {
-            let carts = self.read(door, attempt.has_claimed()).await?;
+            let carts = self.read(door, holds, attempt.has_claimed()).await?;
             let guest = &*carts.guest.decoded;
+            let first_lines = first_lines.get_or_insert_with(|| expiry::dots_of_lines(guest));
             // The writes are built on that read. Once the graft is made, the clearing must follow.
             door.ensure_client_is_present(guest)?;
             door.ensure_seen_in(&to_guest, guest)?;
@@ -194,6 +217,7 @@ impl Merge {
                 Step::Yield => return Err(Inexact::Contested.into()),
                 Step::Claim(claim) => {
                     claims = claims.merge(&claim);
+                    holds.release(door).await;
                     attempt.is_degraded |=
                         self.save_claim(door, claim, attempt.is_degraded).await?;
                 }
@@ -227,13 +251,20 @@ impl Merge {
                         && let Some(correction) =
                             Moves::of(&stored).correction(self.cart.as_bytes())
                     {
-                        attempt.is_degraded =
-                            self.save_claim(door, correction.chosen, false).await?;
+                        if !chosen.covers(&correction.chosen) {
+                            chosen = chosen.merge(&correction.chosen);
+                            holds.release(door).await;
+                            attempt.is_degraded =
+                                self.save_claim(door, correction.chosen, false).await?;
+                            continue;
+                        }
                         graft = graft.merge(&correction.taking);
                         clearing = clearing.merge(&correction.taken);
                     }
                     let shopper = carts.shopper.filter(|it| !it.degraded);
+                    let left = expiry::dots_of_lines(&stored.merge(&clearing).hiding_moves());
                     return Ok(Move {
+                        empties: self.terms.items.is_none() && left.without(first_lines) == left,
                         graft,
                         stamp: shopper.and_then(|it| it.moment.stamping(Some(&it.decoded), None)),
                         clearing,
@@ -277,6 +308,7 @@ impl Merge {
     async fn read<D: Door>(
         &self,
         door: &D,
+        holds: &mut Holds,
         with_shopper: bool,
     ) -> Result<Carts<D::Permit>, D::Failure> {
         let (mut both_bytes, mut max_bytes) = (None, D::SMALL_ROW_BYTES);
@@ -285,14 +317,16 @@ impl Merge {
             let read = Read {
                 r: Some(majority(door)),
                 strict: self.strict,
+                is_for_edit: with_shopper,
                 evidence: Evidence::Clocks,
                 ..Read::of(self.guest.clone())
             };
             let outcome = door.read_guest(read, both_bytes).await;
-            let (guest, _permit) = outcome.map_err(|failure| match D::is_refusal(&failure) {
-                true => Inexact::OwnerMissing.into(),
-                false => failure,
-            })?;
+            let (mut guest, _permit) =
+                outcome.map_err(|failure| match D::is_refusal(&failure) {
+                    true => Inexact::OwnerMissing.into(),
+                    false => failure,
+                })?;
             if !with_shopper {
                 return Ok(Carts {
                     guest,
@@ -307,21 +341,27 @@ impl Merge {
                 r: asks_all.then(|| door.replicas()),
                 or_any_copy: !self.terms.depend_on_the_shopper(),
                 evidence: Evidence::Clocks,
+                is_for_edit: true,
                 max_bytes,
                 ..Read::of(self.cart.clone())
             };
-            match door.read_shopper(read).await {
+            match door.call(Request::Read(read)).await {
                 Some(Reply::TooLarge { bytes, .. }) => {
                     max_bytes = bytes + bytes / 8;
                     both_bytes = Some(guest.bytes() + max_bytes);
                 }
                 reply => {
-                    let shopper = match reply {
+                    let mut shopper = match reply {
                         Some(Reply::Found(found)) if found.source == Source::FitCopy => Some(found),
                         _ => None,
                     };
                     if asks_all && shopper.as_ref().is_none_or(|it| it.degraded) {
                         lacks_an_owner = true;
+                        continue;
+                    }
+                    let mut carts = vec![(&self.guest, &mut guest)];
+                    carts.extend(shopper.as_mut().map(|it| (&self.cart, it)));
+                    if !holds.take(door, carts).await {
                         continue;
                     }
                     return Ok(Carts {

@@ -1,4 +1,5 @@
 //! Clients' requests that take several reads and writes. The front doors run them, and so does the simulator.
 
+mod holds;
 pub mod merge;
 pub mod take;

@@ -171,8 +171,8 @@ impl merge::Door for Door {
         Ok((self.read(read).await?, ()))
     }
 
-    async fn read_shopper(&self, read: Read) -> Option<Reply> {
-        self.call(Request::Read(read)).await.ok()
+    async fn call(&self, request: Request) -> Option<Reply> {
+        Door::call(self, request).await.ok()
     }
 
     async fn write(&self, write: Write) -> Result<Saved, Failure> {
