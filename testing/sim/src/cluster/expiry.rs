@@ -56,7 +56,7 @@ impl Cluster {
         });
     }
 
-    pub(crate) fn wall_clock(&self, host: Host) -> Duration {
+    pub fn wall_clock(&self, host: Host) -> Duration {
         let wrong = self
             .wrong_clock
             .as_ref()

@@ -240,7 +240,14 @@ impl Books {
                         causes.push(Fate::Excused);
                     }
                     let has_turns = !had_faults && one.dc == other.dc;
-                    causes.push(race(unit, [&entry.wish, &rival.wish], is_split, has_turns));
+                    let has_stopped = [entry, rival]
+                        .iter()
+                        .any(|it| it.tries.iter().any(|it| !it.is_clean()));
+                    let fate = race(unit, [&entry.wish, &rival.wish], is_split, has_turns);
+                    let is_held = has_turns
+                        && !has_stopped
+                        && fate == Fate::Known(KnownIssue::CheckoutGetsMovingLines);
+                    causes.extend((!is_held).then_some(fate));
                 }
             }
         }

@@ -1,0 +1,298 @@
+//! A request that comes between any two steps of a merge ends as if it had come before the merge or after it.
+
+use std::cell::{Cell, RefCell};
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
+
+use cartwheel_causal::{Change, Row, Terms, Timestamp};
+use cartwheel_protocol::errands::merge::{self, Inexact, Merge};
+use cartwheel_protocol::{
+    Deadline, Edit, Evidence, Found, InTurn, Level, Read, Refusal, Reply, Request, Saved, Write,
+};
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, cart, millis, seconds};
+
+use crate::merges::{read, save, shown};
+use crate::missed_deadlines::nine_at;
+use crate::neighbours;
+
+const GUEST: &str = "guest";
+const ADA: &str = "ada";
+/// No fewer than the requests of a merge that meets no other.
+const STEPS: usize = 10;
+
+#[derive(Debug)]
+struct Refused;
+
+impl From<Inexact> for Refused {
+    fn from(_: Inexact) -> Self {
+        Self
+    }
+}
+
+impl From<Refusal> for Refused {
+    fn from(_: Refusal) -> Self {
+        Self
+    }
+}
+
+/// It lets a rival begin before one of the merge's requests.
+struct Door<'a, Rival> {
+    cluster: RefCell<&'a mut Cluster>,
+    host: Host,
+    steps_left: Cell<usize>,
+    rival: Cell<Option<Rival>>,
+}
+
+impl<Rival: FnOnce(&mut Cluster)> merge::Door for Door<'_, Rival> {
+    type Failure = Refused;
+    type Permit = ();
+    type OwnWrites = ();
+    const SMALL_ROW_BYTES: usize = usize::MAX;
+
+    fn level(&self) -> Level {
+        self.cluster.borrow().shape().level
+    }
+
+    fn replicas(&self) -> usize {
+        3
+    }
+
+    fn max_cart_bytes(&self) -> usize {
+        self.cluster.borrow().shape().max_cart_bytes
+    }
+
+    fn timestamp(&self) -> Timestamp {
+        Timestamp(self.cluster.borrow().wall_clock(self.host).as_millis() as u64)
+    }
+
+    async fn call(&self, request: Request) -> Option<Reply> {
+        let mut cluster = self.cluster.borrow_mut();
+        match self.steps_left.get().checked_sub(1) {
+            Some(left) => self.steps_left.set(left),
+            None => self
+                .rival
+                .take()
+                .into_iter()
+                .for_each(|it| it(&mut cluster)),
+        }
+        cluster.ask_unrecorded(self.host, request)
+    }
+
+    async fn read_guest(&self, read: Read, _: Option<usize>) -> Result<(Found, ()), Refused> {
+        match self.call(Request::Read(read)).await {
+            Some(Reply::Found(found)) => Ok((found, ())),
+            _ => Err(Refused),
+        }
+    }
+
+    async fn write(&self, write: Write) -> Result<Saved, Refused> {
+        match self.call(Request::Write(write)).await {
+            Some(Reply::Saved(saved)) => Ok(saved),
+            _ => Err(Refused),
+        }
+    }
+
+    fn is_refusal(_: &Refused) -> bool {
+        true
+    }
+
+    fn ensure_client_is_present(&self, _: &Row) -> Result<(), Refused> {
+        Ok(())
+    }
+
+    fn check_movable(_: &Row, _: &Terms) -> Result<(), Refused> {
+        Ok(())
+    }
+
+    fn own_writes_so_far(&self, _: &Key) {}
+
+    fn ensure_seen_in(&self, (): &(), _: &Row) -> Result<(), Refused> {
+        Ok(())
+    }
+
+    fn are_all_own_writes_in(&self, _: &Key, _: &Row) -> bool {
+        true
+    }
+
+    fn remember(&self, _: &Key, _: &mut Saved) {}
+}
+
+fn merge_beside(
+    cluster: &mut Cluster,
+    host: Host,
+    terms: Terms,
+    step: usize,
+    rival: impl FnOnce(&mut Cluster),
+) {
+    let merge = Merge {
+        cart: cart(ADA),
+        guest: cart(GUEST),
+        w: None,
+        strict: true,
+        idempotency_key: None,
+        terms,
+    };
+    let door = Door {
+        cluster: cluster.into(),
+        host,
+        steps_left: step.into(),
+        rival: Some(rival).into(),
+    };
+    let outcome = pin!(merge.run(&door, (host as u64 + 1) << 40))
+        .poll(&mut Context::from_waker(Waker::noop()));
+    assert!(matches!(outcome, Poll::Ready(Ok(_))));
+    if let Some(rival) = door.rival.take() {
+        rival(&mut door.cluster.borrow_mut());
+    }
+}
+
+fn adding(item: &str, quantity: u32) -> Change {
+    let field = item.as_bytes().into();
+    Change::Add { field, quantity }
+}
+
+fn guest_with_mugs(level: Level) -> (Cluster, [Host; 3]) {
+    let (mut cluster, owners) = nine_at(level, &cart(GUEST));
+    cluster.run_for(seconds(2));
+    save(&mut cluster, owners[0], cart(GUEST), None, adding("mug", 4));
+    cluster.run_for(seconds(1));
+    (cluster, owners)
+}
+
+/// Gives it time to be saved, unless it has to wait for its turn.
+fn begin(cluster: &mut Cluster, host: Host, write: Write) {
+    cluster.begin_unrecorded(host, Request::Write(write));
+    cluster.run_for(millis(60));
+}
+
+fn in_turn(key: &str, changes: Vec<Change>) -> Write {
+    Write {
+        takes_turn: true,
+        ..Write::of(cart(key), Edit::Cart(changes))
+    }
+}
+
+fn renewal(changes: Vec<Change>) -> Write {
+    Write {
+        lifetime: Some(seconds(10)),
+        ..in_turn(GUEST, changes)
+    }
+}
+
+fn for_each_race(story: impl Fn(&mut Cluster, [Host; 2], usize)) {
+    for level in [Level::V11, Level::V12] {
+        for (step, datacenter) in (0..STEPS).flat_map(|step| [(step, 0), (step, 1)]) {
+            let (mut cluster, owners) = guest_with_mugs(level);
+            begin(&mut cluster, owners[0], renewal(Vec::new()));
+            assert!(Deadline::of(&read(&mut cluster, owners[0], GUEST).decoded).is_some());
+            story(&mut cluster, [owners[0], owners[datacenter]], step);
+        }
+    }
+}
+
+fn units(cluster: &mut Cluster, item: &[u8]) -> [u64; 2] {
+    [GUEST, ADA].map(|key| read(cluster, 0, key).decoded.quantity(item))
+}
+
+#[test]
+fn an_add_beside_a_login_does_not_expire_with_the_guests_emptied_cart() {
+    for is_renewed_first in [false, true] {
+        for_each_race(|cluster, [merger, adder], step| {
+            merge_beside(cluster, merger, Terms::default(), step, |cluster| {
+                if is_renewed_first {
+                    begin(cluster, adder, renewal(Vec::new()));
+                }
+                begin(cluster, adder, in_turn(GUEST, vec![adding("pen", 1)]));
+            });
+            cluster.run_for(seconds(15));
+            let pens: u64 = units(cluster, b"pen").iter().sum();
+            assert_eq!(pens, 1, "step {step}, through {adder}, {is_renewed_first}");
+        });
+    }
+}
+
+#[test]
+fn an_add_beside_a_login_keeps_a_deadline_of_its_own() {
+    for_each_race(|cluster, [merger, adder], step| {
+        merge_beside(cluster, merger, Terms::default(), step, |cluster| {
+            begin(cluster, adder, renewal(vec![adding("pen", 1)]));
+        });
+        cluster.run_for(seconds(15));
+        assert_eq!(shown(cluster, 0, GUEST), "", "step {step}, through {adder}");
+    });
+}
+
+/// The edit that removes the mugs which a read has shown.
+fn removal(key: &str, found: &Found) -> Write {
+    let field = b"mug"[..].into();
+    Write {
+        context: Some(found.context()),
+        turn: found.basis.clone().map(|basis| InTurn {
+            job: 1,
+            times_overtaken: 1,
+            basis,
+        }),
+        ..in_turn(key, vec![Change::Remove { field }])
+    }
+}
+
+/// Says how many mugs it removed.
+fn remove_beside_a_merge(
+    cluster: &mut Cluster,
+    host: Host,
+    key: &str,
+    terms: Terms,
+    step: usize,
+) -> u64 {
+    let ([remover, _], mut removed) = (neighbours(cluster, host), 0);
+    let mut remove = |cluster: &mut Cluster, reply| {
+        if let Some(Reply::Found(found)) = reply {
+            removed = found.decoded.quantity(b"mug");
+            begin(cluster, remover, removal(key, &found));
+        }
+    };
+    merge_beside(cluster, host, terms, step, |cluster| {
+        let read = Read {
+            evidence: Evidence::Clocks,
+            is_for_edit: true,
+            ..Read::of(cart(key))
+        };
+        let reply = cluster.ask_unrecorded(remover, Request::Read(read));
+        remove(cluster, reply);
+    });
+    for _ in 0..10 {
+        cluster.run_for(millis(50));
+        let reply = cluster.take_unrecorded().map(|(_, reply)| reply);
+        remove(cluster, reply);
+    }
+    cluster.run_for(seconds(30));
+    removed
+}
+
+#[test]
+fn a_checkout_beside_a_merge_in_its_data_center_gets_no_line_that_moves() {
+    for step in 0..STEPS {
+        let (mut cluster, [a, ..]) = guest_with_mugs(Level::NEWEST);
+        let sold = remove_beside_a_merge(&mut cluster, a, GUEST, Terms::default(), step);
+        assert_eq!(units(&mut cluster, b"mug"), [0, 4 - sold], "step {step}");
+    }
+}
+
+#[test]
+fn max_does_not_count_on_a_line_that_the_shopper_is_removing() {
+    for step in 0..STEPS {
+        let (mut cluster, [a, ..]) = guest_with_mugs(Level::NEWEST);
+        save(&mut cluster, a, cart(ADA), None, adding("mug", 2));
+        let terms = Terms {
+            takes_larger: true,
+            ..Terms::default()
+        };
+        let removed = remove_beside_a_merge(&mut cluster, a, ADA, terms, step);
+        let outcome = (removed, units(&mut cluster, b"mug"));
+        assert!(
+            matches!(outcome, (2, [0, 4]) | (4, [0, 0])),
+            "step {step}: {outcome:?}"
+        );
+    }
+}
