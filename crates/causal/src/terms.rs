@@ -82,6 +82,8 @@ impl Terms {
                     let times = original.iter().flat_map(|it| &it.assignments);
                     let time = times.map(|it| it.timestamp).max().unwrap_or_default();
                     instead.push(copy(line.field, number, time, &part));
+                    // Another merge may be bringing the line as a quantity.
+                    instead.push(Row::killing(part.live_spans()).superseded_in(line.field));
                 }
                 (Value::Number(guests), Some(Value::Number(own))) if self.takes_larger => {
                     let units = part.live_runs().filter(|it| it.0.kind == Kind::Units);
