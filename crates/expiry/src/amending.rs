@@ -53,6 +53,9 @@ pub fn doubts(copy: &Row, delta: &Row, home: Belief, clock: impl FnOnce() -> Tim
     if !elsewhere && !is_involved(copy) && !is_involved(delta) {
         return false;
     }
+    if Lifetime::all_in(delta).any(|(dots, it)| it.addendum(dots, copy).is_some()) {
+        return true;
+    }
     let ends_a_merge = delta.has_moves();
     let (copy, delta) = (&*copy.hiding_moves(), &*delta.hiding_moves());
     let (birth, own) = (
@@ -160,7 +163,7 @@ pub struct Review<'a> {
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Correction {
     pub stamp: Option<Stamp>,
-    /// Records to end, and signs, as dead.
+    /// Records to end, and signs, as dead. Any addendum to its deadline is among them.
     pub ended: Row,
     /// Only a read can tell what the write's [`Renewal`] should have done.
     pub needs_a_read: bool,
@@ -179,7 +182,9 @@ impl Review<'_> {
     }
 
     fn signs(&self, dropped: &Row, copies: &Row) -> Row {
-        let mut signs = Vec::new();
+        let addenda =
+            Lifetime::all_in(self.delta).filter_map(|(dots, it)| it.addendum(dots, copies));
+        let mut signs = Vec::from_iter(addenda.map(|it| it.at_its_own_dot()));
         if self.renewal.is_none() {
             // A deadline whose lines have all ended was given to a cart that may have been emptied meanwhile.
             let ended = copies.ended();
@@ -238,6 +243,15 @@ impl Review<'_> {
                 || (own.is_none() && !cart.has_line(|_| true))
                 || Lifetime::all_in(&others).any(|(_, it)| it.outlasts(&renewal.lifetime));
         } else if !self.delta.has_line(DEADLINE) {
+            // Another attempt at it was stored in time, and may have been answered.
+            let was_in_time = |own: Stamp| {
+                !is_slow
+                    && cart.last_end() > Some(later(own.made, SKEW))
+                    && lines(self.delta).all(|(dots, _)| before.has_seen(dots))
+            };
+            if own.is_some_and(was_in_time) {
+                return correction;
+            }
             self.join(&cart, own, &mut correction);
             correction.stamp = correction
                 .stamp

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Deadline;
 use super::readings::SKEW;
-use super::records::{Lifetime, later};
+use super::records::{Addendum, Lifetime, Record, later};
 use super::stamping::lines;
 use super::timeline::just_after;
 
@@ -97,19 +97,20 @@ impl Lifetime {
         matches!(self.footing, Footing::FirstInAnOutage)
     }
 
-    /// Whether its read was degraded, but most owners have saved it, with these dots. The drops that such a read lacks are mostly older
-    /// than it, and later renewals on those owners replace it. So even if it is void, it takes the lines that it saw.
-    pub fn was_only_read_in_doubt(&self, dots: Span, row: &Row) -> bool {
-        self.is_unsure()
-            && !Sign::Flag
-                .all_in(row)
-                .covers(&Sign::Flag.on(&Row::killing([dots])))
+    /// What it has yet to list, if its read was degraded and it has been saved with these `dots` on these `copies`.
+    pub fn addendum(&self, dots: Span, copies: &Row) -> Option<Addendum> {
+        let drops = (self.is_unsure() && !self.is_blank()).then(|| Sign::Drop.all_in(copies))?;
+        let drops = Sign::Drop.only_on(&drops, copies, &Row::default());
+        let deadline = dots.first();
+        (!self.hidden.covers(&drops)).then_some(Addendum { deadline, drops })
     }
 
     /// A string's deadline never is, since a login must end.
-    pub fn is_void(&self, row: &Row) -> bool {
+    pub fn is_void(&self, dots: Span, row: &Row) -> bool {
+        let addenda = Addendum::all_in(row).filter(|(_, it)| it.deadline == dots.first());
+        let listed = || addenda.fold(self.hidden.clone(), |all, (_, it)| all.merge(&it.drops));
         (self.is_unsure() || self.has_missed(Sign::Flag, row))
-            && self.has_missed(Sign::Drop, row)
+            && !listed().covers(&Sign::Drop.all_in(row))
             && !row.has_line(STRING_FIELD)
     }
 

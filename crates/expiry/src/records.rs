@@ -5,7 +5,10 @@
 
 use std::time::Duration;
 
-use cartwheel_causal::{Change, MOVES_FIELD, Row, STRING_FIELD, Span, TAKINGS_FIELD, Timestamp};
+use cartwheel_causal::{
+    Assignment, Change, Dot, MOVES_FIELD, Row, STRING_FIELD, Span, TAKINGS_FIELD, Timestamp,
+    derived_actor,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -115,12 +118,14 @@ pub trait Record: Serialize + DeserializeOwned {
     /// Stored in front of the value, which can then never pass for a quantity.
     const TAG: u8;
 
+    fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![Self::TAG]).expect("a record can be written to memory")
+    }
+
     fn assigning(&self) -> Change {
-        let value =
-            postcard::to_extend(self, vec![Self::TAG]).expect("a record can be written to memory");
         Change::Set {
             field: Self::FIELD.into(),
-            value: value.into(),
+            value: self.encode().into(),
         }
     }
 
@@ -219,6 +224,32 @@ impl Lifetime {
 pub struct Dating {
     pub deadlines: Row,
     pub time: Timestamp,
+}
+
+/// "These drops were there when that deadline was saved", although its degraded read had missed them.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Addendum {
+    pub deadline: Dot,
+    pub drops: Row,
+}
+
+impl Addendum {
+    /// It takes a dot that follows from its deadline's, since a second round asks for none.
+    pub fn at_its_own_dot(&self) -> Row {
+        let value = &self.encode();
+        let lane = derived_actor("cartwheel addendum", value, 0, None).lane(0);
+        let timestamp = Timestamp::default();
+        Row::assigning(
+            DATING,
+            Assignment { timestamp, value },
+            Dot { lane, counter: 0 }.span(),
+        )
+    }
+}
+
+impl Record for Addendum {
+    const FIELD: &[u8] = DATING;
+    const TAG: u8 = b'a';
 }
 
 impl Record for Dating {

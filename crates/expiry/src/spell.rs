@@ -48,11 +48,9 @@ pub(super) fn spells_of(row: &Row) -> Vec<Spell> {
         let last_end = spells.iter().nth_back(1).map(|it| it.until);
         let spell = spells.last_mut().expect("there is one by now");
         spell.until = spell.until.max(until);
-        if !lifetime.is_blank() && lifetime.is_void(row) {
+        if !lifetime.is_blank() && lifetime.is_void(dots, row) {
             let lapsed = union(Lapse::all_in(row).map(|(_, it)| it.hidden));
-            if !lifetime.was_only_read_in_doubt(dots, row) {
-                lifetime.covered = common(&lifetime.covered, &lapsed);
-            }
+            lifetime.covered = common(&lifetime.covered, &lapsed);
             // No cart has this birth. With none it would be blank, and never pass.
             lifetime.births = vec![Timestamp(u64::MAX)];
         } else if !lifetime.is_blank() {

@@ -10,8 +10,8 @@ use cartwheel_causal::{
 use super::records::{DEADLINE, FIELDS, Lapse, Record};
 use super::timeline::Timeline;
 use super::{
-    Clocks, Deadline, Moment, complete, conversion, delta, ends_first, falls_due, prepare,
-    stamp_at_home, stamped,
+    Clocks, Deadline, Moment, Review, Rules, complete, conversion, delta, ends_first, falls_due,
+    outline, prepare, stamp_at_home, stamped,
 };
 
 /// The write that a client makes at `now`, after reading `copy`. Its dots are in a lane of their own.
@@ -194,6 +194,35 @@ fn items(row: &Row, now: u64) -> Vec<String> {
         .collect()
 }
 
+/// The first attempt's node stalls until after the deadline, while the retry is saved and answered.
+#[test]
+fn a_late_attempt_does_not_bring_back_the_line_that_its_retry_added_in_time() {
+    let cart = expire(&add_line(&Row::default(), 1, "mug"), 2, 1000);
+    let retried = add_line(&cart, 500, "pen");
+    let delta = &retried
+        .only_fields([&b"pen"[..]].into_iter())
+        .stamped_as_in(&retried);
+    let nothing = &Row::default();
+    let amendment = |copy| {
+        let review = Review {
+            delta,
+            stamp: Some(stamp_at_home(&cart, nothing, Timestamp(500), false)),
+            renewal: None,
+            ends_first: nothing,
+            cleared: nothing,
+            empties: false,
+            outlines: Some((&outline(copy), nothing)),
+            clock: Timestamp(1500),
+            began: Timestamp(490),
+            at_entry: Timestamp(1500),
+            rules: Rules::Signs,
+        };
+        review.correction().stamp
+    };
+    assert_eq!(amendment(&retried), None);
+    assert!(amendment(&cart).is_some(), "with no retry it begins a cart");
+}
+
 fn add_mugs(copy: &Row, now: u64, quantity: u32) -> Row {
     let field = b"mug"[..].into();
     write(copy, now, |_| vec![Change::Add { field, quantity }])
@@ -263,7 +292,11 @@ fn a_deadline_that_a_delete_could_not_see_takes_no_line_from_after_that_delete()
     let far = expire(&add_line(&nothing, 1, "old"), 2, 10);
     let both = far.merge(&add_line(&delete(&nothing, 3), 4, "new"));
     let shown = Timeline::at(&both, Timestamp(5)).shown();
-    assert_eq!(Deadline::of(&shown), None);
+    assert_eq!(
+        Deadline::of(&shown),
+        Some(Deadline::At(Timestamp(10))),
+        "the old line expires unannounced"
+    );
     assert_eq!(items(&both, 11), ["new"]);
     // A deadline that is given afterwards is the new cart's own.
     assert_eq!(

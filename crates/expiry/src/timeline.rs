@@ -22,8 +22,8 @@ use cartwheel_causal::{Assignment, Dot, Moves, Row, STRING_FIELD, Span, Stamp, T
 
 use super::footing::NextFooting;
 use super::records::{
-    DEADLINE, DESTROYED, Dating, FIELDS, IDLE, Lapse, Lifetime, PAST, PIN, Record, SIGHTING,
-    is_involved,
+    Addendum, DEADLINE, DESTROYED, Dating, FIELDS, IDLE, Lapse, Lifetime, PAST, PIN, Record,
+    SIGHTING, is_involved,
 };
 use super::signs::{self, Rules};
 use super::spell::{Spell, State, spells_of};
@@ -319,10 +319,12 @@ impl<'a> Timeline<'a> {
         self.last_end().is_some() && self.has_line(|_| true)
     }
 
-    /// The spell whose deadline a read shows, which is the one that an add would come under.
+    /// The spell whose deadline a read shows, which is the one that is to take any of its lines. Only the latest string shows.
     fn running(&self) -> Option<&Spell> {
         let spell = self.spells.last().filter(|it| it.state == State::Running)?;
-        (latest_birth(lines(self.left())).is_none_or(|born| spell.is_for(born))).then_some(spell)
+        let is_for_latest = latest_birth(lines(self.left())).is_none_or(|born| spell.is_for(born));
+        let is_for_any = || self.has_line(|(_, it)| spell.is_for(it.born.unwrap_or(it.made)));
+        (is_for_latest || (!self.left().has_line(STRING_FIELD) && is_for_any())).then_some(spell)
     }
 
     /// The dots of the deadlines that ended by `time`, and of the other records about them.
@@ -452,10 +454,14 @@ impl<'a> Timeline<'a> {
         (!deadlines.is_empty()).then_some(Dating { deadlines, time })
     }
 
-    /// The dots of the datings that are about none of these deadlines.
+    /// The dots of the datings and addenda that are about none of these deadlines.
     fn datings_apart_from(&self, deadlines: &Row) -> Vec<Span> {
-        let apart =
-            Dating::all_in(&self.row).filter(|(_, it)| common(&it.deadlines, deadlines).is_empty());
+        let datings = Dating::all_in(&self.row).map(|(dots, it)| (dots, it.deadlines));
+        let addenda = Addendum::all_in(&self.row)
+            .map(|(dots, it)| (dots, Row::killing([it.deadline.span()])));
+        let apart = datings
+            .chain(addenda)
+            .filter(|(_, about)| common(about, deadlines).is_empty());
         apart.map(|(dots, _)| dots).collect()
     }
 }

@@ -511,30 +511,25 @@ fn a_deadline_from_a_degraded_read_that_most_owners_save_takes_the_lines_that_it
     assert_eq!(cluster.shows(large, &key), "nothing");
 }
 
-mod known_issues {
-    use super::*;
-
-    /// On one Redis the renewal replaces the short deadline, and the clear leaves the pen with none.
-    #[test]
-    #[should_panic = "a saved add is lost"]
-    fn a_clear_does_not_undo_a_renewal_that_missed_a_deadline_from_a_degraded_read() {
-        let key = cart("k");
-        let (mut cluster, [large, small]) = mug_and_a_cut(&key, None);
-        let [near, far] = [large, small].map(|it| {
-            let [d, e] = neighbours(&cluster, it);
-            [it, d, e]
-        });
-        cluster.save(large, &key, add("pen", 1));
-        cluster.isolate(&near);
-        let read = cluster.read_time(large, &key);
-        cluster.mend_all();
-        cluster.isolate(&far);
-        cluster.run_for(seconds(3));
-        cluster.save(large, &key, expire(read, Some(seconds(25))));
-        renew(&mut cluster, small, &key, 1000);
-        let read = cluster.read(small, &key);
-        cluster.save(small, &key, clear(read));
-        heal(&mut cluster);
-        assert_eq!(cluster.shows(large, &key), "1 pen", "a saved add is lost");
-    }
+/// On one Redis the renewal replaces the short deadline, and the clear leaves the pen with none.
+#[test]
+fn a_clear_does_not_undo_a_renewal_that_missed_a_deadline_from_a_degraded_read() {
+    let key = cart("k");
+    let (mut cluster, [large, small]) = mug_and_a_cut(&key, None);
+    let [near, far] = [large, small].map(|it| {
+        let [d, e] = neighbours(&cluster, it);
+        [it, d, e]
+    });
+    cluster.save(large, &key, add("pen", 1));
+    cluster.isolate(&near);
+    let read = cluster.read_time(large, &key);
+    cluster.mend_all();
+    cluster.isolate(&far);
+    cluster.run_for(seconds(3));
+    cluster.save(large, &key, expire(read, Some(seconds(25))));
+    renew(&mut cluster, small, &key, 1000);
+    let read = cluster.read(small, &key);
+    cluster.save(small, &key, clear(read));
+    heal(&mut cluster);
+    assert_eq!(cluster.shows(large, &key), "1 pen", "a saved add is lost");
 }
