@@ -201,7 +201,7 @@ fn an_add_beside_a_login_does_not_expire_with_the_guests_emptied_cart() {
         for_each_race(|cluster, [merger, adder], step| {
             merge_beside(cluster, merger, Terms::default(), step, |cluster| {
                 if is_renewed_first {
-                    begin(cluster, adder, renewal(Vec::new()));
+                    cluster.ask_unrecorded(adder, Request::Write(renewal(Vec::new())));
                 }
                 begin(cluster, adder, in_turn(GUEST, vec![adding("pen", 1)]));
             });
