@@ -30,6 +30,7 @@ type Lines = BTreeSet<u64>;
 #[derive(Default)]
 struct World {
     rows: [Row; NODES],
+    rules: Rules,
     now: u64,
     counters: [u64; NODES],
     /// The second rounds that have yet to be made.
@@ -40,7 +41,23 @@ struct World {
     log: Vec<String>,
 }
 
+/// Under the rules of the newest level, and those of an upgrade that is not finished.
+fn at_both_levels(history: impl Fn(u64, Rules)) {
+    for rules in [Rules::Signs, Rules::Footings] {
+        (0..SEEDS).for_each(|seed| history(seed, rules));
+    }
+}
+
 impl World {
+    fn under(rules: Rules) -> Self {
+        let log = vec![format!("{rules:?}")];
+        Self {
+            rules,
+            log,
+            ..Self::default()
+        }
+    }
+
     fn begin(&mut self, what: std::fmt::Arguments) -> u64 {
         self.now += STEP;
         self.log.push(format!("{}: {what}", self.now));
@@ -70,7 +87,10 @@ impl World {
         let [home, replica] = nodes.map(|it| &self.rows[it]);
         let stamp = stamp_at_home(home, ends_first, now, is_degraded(nodes));
         complete(&mut plan, context, &allocation, Some(stamp));
-        let delta = with_signs(delta(&plan, context, now, &allocation), context);
+        let mut delta = delta(&plan, context, now, &allocation);
+        if self.rules == Rules::Signs {
+            delta = with_signs(delta, context);
+        }
         let delta = &stamped(delta, stamp, |_| true);
 
         let is_doubted = doubts(home, delta, Belief::of(home, delta).at_home(), || now)
@@ -87,10 +107,10 @@ impl World {
             clock: now,
             began: now,
             at_entry: now,
-            rules: Rules::Signs,
+            rules: self.rules,
         };
         let mut correction = review.correction();
-        if is_degraded(nodes) {
+        if is_degraded(nodes) && self.rules == Rules::Signs {
             correction.ended = correction.ended.merge(&flags(delta, context, &allocation));
         }
         self.store(nodes, delta);
@@ -173,7 +193,7 @@ impl World {
         Read {
             lines: lines_of(&shown),
             context: context_of(&shown, &moment),
-            moment,
+            moment: moment.under(self.rules),
         }
     }
 
@@ -243,8 +263,8 @@ enum Overlaps {
 }
 
 /// One owner misses each request, and may be the home of the next.
-fn against_redis(seed: u64, overlaps: Overlaps) {
-    let (mut world, mut redis) = (World::default(), Redis::default());
+fn against_redis(seed: u64, rules: Rules, overlaps: Overlaps) {
+    let (mut world, mut redis) = (World::under(rules), Redis::default());
     let (random, mut reads) = (&mut Rng::with_seed(seed), Vec::new());
     for _ in 0..50 {
         let nodes = two_of(&[0, 1, 2], random);
@@ -297,12 +317,12 @@ fn against_redis(seed: u64, overlaps: Overlaps) {
 
 #[test]
 fn an_owner_that_lags_changes_no_answer() {
-    (0..SEEDS).for_each(|seed| against_redis(seed, Overlaps::None));
+    at_both_levels(|seed, rules| against_redis(seed, rules, Overlaps::None));
 }
 
 #[test]
 fn adds_that_overlap_through_an_owner_that_lags_lose_no_line() {
-    (0..SEEDS).for_each(|seed| against_redis(seed, Overlaps::Unrepaired));
+    at_both_levels(|seed, rules| against_redis(seed, rules, Overlaps::Unrepaired));
 }
 
 /// A deadline, as its client knows it.
@@ -313,8 +333,8 @@ struct Given {
 }
 
 /// One cut, with an owner and the fallbacks on its small side. Each side keeps itself in step.
-fn across_a_cut(seed: u64) {
-    let (mut world, random) = (World::default(), &mut Rng::with_seed(seed));
+fn across_a_cut(seed: u64, rules: Rules) {
+    let (mut world, random) = (World::under(rules), &mut Rng::with_seed(seed));
     let sides: [&[usize]; 2] = [&[0, 1], &[2, 3, 4]];
     let (mut kept, mut deadlines, mut checkouts) = (Lines::new(), Vec::new(), Vec::new());
     let cut = random.u8(1..5);
@@ -361,12 +381,12 @@ fn across_a_cut(seed: u64) {
 
 #[test]
 fn no_deadline_from_before_a_checkout_takes_a_later_add_on_either_side_of_a_cut() {
-    (0..SEEDS).for_each(across_a_cut);
+    at_both_levels(across_a_cut);
 }
 
 /// Any two nodes may take a request.
-fn through_any_nodes(seed: u64) {
-    let (mut world, random) = (World::default(), &mut Rng::with_seed(seed));
+fn through_any_nodes(seed: u64, rules: Rules) {
+    let (mut world, random) = (World::under(rules), &mut Rng::with_seed(seed));
     // The lines whose nodes knew that their cart had been emptied, and that no deadline has followed.
     let (mut afresh, mut reads) = (Lines::new(), Vec::new());
     for _ in 0..random.u8(8..45) {
@@ -410,7 +430,7 @@ fn through_any_nodes(seed: u64) {
 
 #[test]
 fn an_add_whose_nodes_know_of_a_checkout_takes_no_earlier_deadline() {
-    (0..SEEDS).for_each(through_any_nodes);
+    at_both_levels(through_any_nodes);
 }
 
 /// No deadline passes before the heal. With `any`, a request may reach any two nodes.
@@ -507,6 +527,6 @@ mod known_issues {
     #[test]
     #[should_panic = "a line has outlived its cart"]
     fn adds_that_overlap_through_owners_that_lag_expire_with_their_cart() {
-        (0..SEEDS).for_each(|seed| against_redis(seed, Overlaps::Repaired));
+        (0..SEEDS).for_each(|seed| against_redis(seed, Rules::Signs, Overlaps::Repaired));
     }
 }

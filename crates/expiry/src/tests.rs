@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use cartwheel_causal::{
-    Allocation, Assignment, Change, Context, Lane, Need, Plan, Row, STRING_FIELD, Span, Timestamp,
-    Value,
+    Allocation, Assignment, Change, Context, Lane, Need, Plan, Row, STRING_FIELD, Sign, Span,
+    Timestamp, Value,
 };
 
 use super::records::{DEADLINE, FIELDS, Lapse, Record};
 use super::timeline::Timeline;
 use super::{
-    Clocks, Deadline, Moment, Review, Rules, complete, conversion, delta, ends_first, falls_due,
-    outline, prepare, stamp_at_home, stamped,
+    Clocks, Deadline, Moment, Renewal, Review, Rules, complete, conversion, delta, ends_first,
+    falls_due, outline, prepare, stamp_at_home, stamped,
 };
 
 /// The write that a client makes at `now`, after reading `copy`. Its dots are in a lane of their own.
@@ -221,6 +221,26 @@ fn a_late_attempt_does_not_bring_back_the_line_that_its_retry_added_in_time() {
     };
     assert_eq!(amendment(&retried), None);
     assert!(amendment(&cart).is_some(), "with no retry it begins a cart");
+}
+
+/// A degraded removal of the hat shakes the deadline, and only the pen shows that the cart has not been empty.
+#[test]
+fn a_renewal_with_no_read_holds_while_a_line_from_just_before_it_is_left() {
+    let hat = add_line(&Row::default(), 1, "hat");
+    let cart = add_line(&hat, 100, "pen");
+    let stamp = stamp_at_home(&cart, &Row::default(), Timestamp(105), false);
+    let renewal = Renewal::of(
+        &cart,
+        stamp,
+        Duration::from_secs(1),
+        false,
+        false,
+        Rules::Signs,
+    );
+    let renewed = write(&cart, 105, |_| vec![renewal.unwrap().assigning()]);
+    let row = renewed.merge(&hat.seen()).merge(&Sign::Flag.on(&hat));
+    assert_eq!(items(&row, 1000), ["pen"]);
+    assert_eq!(items(&row, 2000), [""; 0], "the cart has lost its deadline");
 }
 
 fn add_mugs(copy: &Row, now: u64, quantity: u32) -> Row {
