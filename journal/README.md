@@ -342,6 +342,10 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A cart lost its deadline, and expired lines came back](bug-deadline-lost-with-a-node-down.md) (fixed): footings took silence for a checkout.
 - [A line that was saved for later and moved back expired](bug-line-moved-back-expires.md) (fixed): the deadline of the emptied cart was only idle.
 - [An add expired with a guest's cart that a login had emptied](bug-add-expires-after-a-login.md) (fixed): a merge left the deadline live.
+- [An add beside a login expired, and a checkout beside one sold a line twice](bug-requests-race-with-a-merge.md) (partly fixed): a merge took no turn.
+- [Lines expired from a cart that showed no deadline](bug-deadline-that-no-read-shows.md) (fixed): reads went by the latest birth.
+- [A checkout in a split undid a renewal](bug-degraded-read-spares-a-void-deadline.md) (fixed): old drops could not be told from new.
+- [A retried add outlived its cart](bug-late-attempt-outlives-its-cart.md) (one cause fixed): a stalled attempt amended its stamp.
 - [A checkout undid a renewal, and an add expired](bug-clear-undoes-a-renewal.md) (fixed): a shorter deadline from beyond a split was all that was left.
 - [An add expired with a cart that had been emptied](bug-add-expires-with-an-emptied-cart.md) (fixed): its deadline could not tell that it had missed a removal.
 - [A removal just after the deadline brought the cart back](bug-removal-revives-an-expired-cart.md) (fixed): the answer to its look was thrown away.

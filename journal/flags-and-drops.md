@@ -37,5 +37,6 @@ Times are late less often, but let clocks decide what is lost. Only signs lose n
 
 A deadline from a degraded read first flagged itself, so any old drop that its read lacked made it void. Two of 400 random histories then kept lines that it had seen, although most owners had saved it. It now takes those.
 So it also takes them if a cut-off side later renews the cart and clears it without seeing them or this deadline. A drop has no time, which would tell the two apart, for that would not fit in a deleted key's 40 bytes.
+[An addendum](bug-degraded-read-spares-a-void-deadline.md) has since replaced that exception.
 
 A first version had a renewal read whenever a replica showed a birth that it was not for. One renewal of a new hot cart's thousand then needed a read. It is enough that some deadline of the same spell is for that birth.
