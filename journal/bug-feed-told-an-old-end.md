@@ -1,6 +1,6 @@
 # The feed's last word on a cart was a wrong or an earlier end
 
-*2027-01-09. Status: fixed, except for a line that an expiry can lack.*
+*2027-01-09. Status: fixed. [A later design](bug-feed-guessed-how-a-cart-ended.md) has replaced this fix, and cured what it left.*
 
 Found by independent testing by a model: of carts (1, 2), of a record of clients' requests (3), and of the clients (4).
 

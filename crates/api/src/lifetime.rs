@@ -69,6 +69,7 @@ mod tests {
             source: Default::default(),
             voters: Default::default(),
             passed_over_an_owner: false,
+            remains: None,
             spent: None,
             basis: None,
             moment,

@@ -409,6 +409,7 @@ mod tests {
             records: Default::default(),
             voters: Default::default(),
             passed_over_an_owner: false,
+            remains: None,
             spent: None,
             basis: None,
         }

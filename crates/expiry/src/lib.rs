@@ -5,11 +5,13 @@
 //! - `stamping`: when a line was made, and which cart it joined. `amending`: what a write's replicas correct of that.
 //! - `timeline`, `spell`: which lines the records hide at a given time, and how a read then shows the cart.
 //! - `signs`: what a write records that a deadline may have missed. `footing`: what is then left of that deadline.
+//! - `epitaph`: whether a key's last cart expired or was emptied.
 //! - `readings`: what several machines' clocks say together.
 //! - `takings`: what a checkout took, which its cart keeps until the sweep ends that.
 //! - `old_rows`: the stamps of carts that were stored without any.
 
 mod amending;
+mod epitaph;
 mod footing;
 #[cfg(test)]
 mod model;
@@ -28,6 +30,7 @@ pub mod timeline;
 mod writing;
 
 pub use amending::{Belief, Correction, Review, doubts, is_of_two_carts, outline, with_followers};
+pub use epitaph::Epitaph;
 pub use old_rows::conversion;
 pub use readings::{Clocks, Evidence};
 pub use records::{DEADLINE, Deadline, is_expiry_field, may_have_expired};

@@ -97,7 +97,7 @@ pub use settings::{
     DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES, NotedW, Pacing, Reads, Settings, quorums,
 };
 pub use status::{MemberStatus, Status, WrongMember};
-pub use store::{Fate, FeedEntry, FeedExtent, FeedLog};
+pub use store::{End, Fate, FeedEntry, FeedExtent, FeedLog};
 pub use store::{
     OldDisk, OldRows, Recovered, Recovery, Shown, StoppedCluster, StoredCarts, StoredCopy,
 };

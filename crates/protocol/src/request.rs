@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_causal::{Change, Context, PageCursor, Row, Timestamp};
+use cartwheel_expiry::Epitaph;
 use cartwheel_ring::{Key, NodeId};
 use serde::Serialize;
 use smallvec::SmallVec;
@@ -216,6 +217,8 @@ pub struct Found {
     pub next: Option<PageCursor>,
     pub degraded: bool,
     pub moment: Moment,
+    /// The row as it is stored, if it shows no line and the read has hidden anything in it.
+    pub remains: Option<Arc<Row>>,
     pub source: Source,
     /// The receipts that the read found on too few disks, for [`Context::records`].
     pub records: Bytes,
@@ -255,9 +258,16 @@ impl Found {
     /// Puts a cart as expiry leaves it in place of the cart as it is stored.
     pub(crate) fn show(&mut self, row: Row, moment: Moment) {
         if row != *self.decoded {
+            self.remains = row.key_type().is_none().then(|| self.decoded.clone());
             (self.row, self.decoded) = (row.encode().into(), Arc::new(row));
         }
         self.moment = moment;
+    }
+
+    /// How the key's last cart ended, if it shows no line. Only at [`Level::V12`](crate::Level::V12) do rows say that.
+    pub fn epitaph(&self, level: crate::Level) -> Option<Epitaph> {
+        let stored = self.remains.as_ref().unwrap_or(&self.decoded);
+        Epitaph::if_known(stored).filter(|_| level >= crate::Level::V12)
     }
 
     /// What [`Read::max_bytes`] limits.

@@ -31,7 +31,6 @@ pub(super) const SYNC_LOOK: Duration = Duration::from_millis(5);
 pub(super) struct List {
     pub disk: Box<dyn Disk + Send>,
     layout: Layout,
-    retention: Duration,
 }
 
 impl List {
@@ -39,12 +38,6 @@ impl List {
     pub fn resolve(&self, key: Key, fate: Fate) -> Result<Option<(Key, Fate)>, DiskError> {
         match fate {
             Fate::Inherited(time, number) => Fate::inherited(&*self.disk, time, number),
-            Fate::Expired(_) => {
-                let nameless = self.layout.nameless(&key);
-                let fate =
-                    fate.as_known_on(&*self.disk, &nameless, clock::timestamp(), self.retention)?;
-                Ok(fate.map(|it| (key, it)))
-            }
             _ => Ok(Some((key, fate))),
         }
     }
@@ -132,7 +125,6 @@ impl Feed {
         List {
             disk: Box::new(self.handle.storage().clone()),
             layout,
-            retention: self.retention(),
         }
     }
 

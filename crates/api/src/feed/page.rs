@@ -1,10 +1,9 @@
 //! One page of the feed: asking the members, and choosing among what they name.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
-use cartwheel_causal::{Row, Timestamp};
+use cartwheel_causal::Timestamp;
 use cartwheel_protocol::{Fate, Level, Node};
 use cartwheel_ring::{Awaits, Key, NodeId, Phase};
 use cartwheel_runtime::{Stopped, clock};
@@ -54,13 +53,7 @@ pub(crate) struct Page {
 pub(crate) struct Named {
     pub key: Key,
     /// How its copies have become empty.
-    ends: Vec<Fate>,
-}
-
-pub(crate) enum End {
-    Emptied,
-    /// With what it held.
-    Expired(Arc<Row>),
+    pub ends: Vec<Fate>,
 }
 
 /// The members, as this node knows them.
@@ -399,26 +392,6 @@ impl Gathered<'_> {
             cursor,
             is_caught_up,
         }
-    }
-}
-
-impl Named {
-    /// Why a read has found the cart empty. `None` if another page says so.
-    pub fn end(&self, found: &Row) -> Option<End> {
-        let ends = self.ends.iter().filter(|it| it.explains(found));
-        ends.fold(None, |end, fate| {
-            Some(match (end, fate.last_lines()) {
-                (_, None) => End::Emptied,
-                // A copy may have lacked a line when it was destroyed.
-                (Some(End::Expired(other)), Some(last))
-                    if last.live_beyond(&other).is_empty()
-                        && !other.live_beyond(&last).is_empty() =>
-                {
-                    End::Expired(other)
-                }
-                (_, Some(last)) => End::Expired(last.into()),
-            })
-        })
     }
 }
 

@@ -7,14 +7,14 @@ use axum::extract::State;
 use axum::http::{StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use cartwheel_protocol::{Found, Read};
+use cartwheel_protocol::{End, Found, Read};
 use cartwheel_ring::Key;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Cart, Problem, Reservation};
 use crate::check::Wrong;
-use crate::feed::{Cursor, End, Shard, Trouble};
+use crate::feed::{Cursor, Shard, Trouble};
 use crate::listener::Shared;
 use crate::store::{Failure, Store};
 
@@ -124,9 +124,9 @@ pub async fn read_changes(
             found => break (page, found?),
         }
     };
-    let mut states = Vec::new();
+    let (mut states, level) = (Vec::new(), store.handle.level().of_protocol());
     for (named, mut found) in page.carts.into_iter().zip(found) {
-        let cause = match named.end(&found.decoded) {
+        let cause = match End::among(&named.ends, found.epitaph(level)) {
             _ if found.decoded.key_type().is_some() => Cause::Write,
             Some(End::Expired(last)) => {
                 found.decoded = last;

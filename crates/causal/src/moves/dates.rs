@@ -19,9 +19,12 @@ fn lane_of(field: &[u8]) -> Lane {
 }
 
 impl Lane {
+    /// Where expiry says which deadline last took a key's lines.
+    pub const EPITAPH: Self = Self(ANY_LINE.0 + 1);
+
     /// Whether its dots stand for a time: an object's delete has the first lane, and dates have the next. Nobody issues those.
     pub fn holds_a_time(self) -> bool {
-        self <= ANY_LINE
+        self <= Self::EPITAPH
     }
 }
 

@@ -55,6 +55,7 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
         source: crate::Source::FitCopy,
         voters: Default::default(),
         passed_over_an_owner: false,
+        remains: None,
         spent,
         basis: None,
         moment: Moment::default(),

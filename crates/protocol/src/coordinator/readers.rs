@@ -342,6 +342,9 @@ impl Readers {
                     return Expiries::read_again(local, convoys, question, take(readers));
                 }
                 Verdict::SaveFirst(ending, row, moment) => {
+                    if let Some(epitaph) = ending.news {
+                        (local.store).list_expiry(&question.key, &found.decoded, epitaph);
+                    }
                     found.show(row, moment.under(rules));
                     return expiries.save_first(question, take(readers), found.clone(), ending);
                 }

@@ -1,10 +1,10 @@
 //! What a coordinator does when a read finds a cart that has, or has had, a deadline.
 
 use cartwheel_causal::{Change, Moves, Row, Timestamp};
-use cartwheel_expiry::Taking;
+use cartwheel_expiry::{Epitaph, Taking};
 use cartwheel_ring::Key;
 
-use super::records::{DESTROYED, FIELDS, Record, shown_expiries};
+use super::records::{DESTROYED, FIELDS, Lapse, Record, shown_expiries};
 use super::timeline::Timeline;
 use super::{Clocks, Evidence, Moment, RENEWAL_GRACE};
 use crate::time::millis;
@@ -29,6 +29,9 @@ pub(crate) struct Findings<'a> {
     pub agreed_before: Timestamp,
     /// The read has seen every saved renewal of a deadline before this. Only a sweep's can say so of any time.
     pub horizon: Timestamp,
+    pub saves_epitaphs: bool,
+    /// The change feed may have a reader.
+    pub is_followed: bool,
 }
 
 /// What the coordinator is to do.
@@ -46,6 +49,8 @@ pub(crate) struct Ending {
     pub first: Vec<(Key, Row)>,
     /// Whether it destroys a cart that has expired, and then whether any line outlives that.
     pub survivors: Option<bool>,
+    /// How the cart has ended, if it is the first write to say that a deadline has passed.
+    pub news: Option<Epitaph>,
 }
 
 impl Ending {
@@ -55,7 +60,15 @@ impl Ending {
             changes: vec![Change::Graft(row.into())],
             first: Vec::new(),
             survivors: None,
+            news: None,
         }
+    }
+
+    fn lapsing(row: &Row, timeline: &Timeline, lapse: &Lapse) -> Self {
+        let mut ending = Self::merging(row.only_fields(FIELDS.into_iter()));
+        ending.changes.push(lapse.assigning());
+        ending.news = Epitaph::after(timeline, row);
+        ending
     }
 }
 
@@ -103,9 +116,7 @@ pub(crate) fn judge(findings: &Findings) -> Verdict {
         if !findings.is_majority || !began_after() {
             return Verdict::ReadAgain;
         }
-        let mut ending = Ending::merging(records());
-        ending.changes.push(lapse.assigning());
-        return save(ending);
+        return save(Ending::lapsing(row, &timeline, &lapse));
     }
     // What a read shows as expired must be on enough owners for the next read to see it too.
     let expiry = match timeline.last_end() {
@@ -154,8 +165,20 @@ fn sweep(findings: &Findings) -> Option<Ending> {
         return Some(Ending::merging(lines));
     }
     let timeline = Timeline::as_of(row, horizon);
-    if let Some(destruction) = timeline.destruction(horizon) {
+    if let Some(mut destruction) = timeline.destruction(horizon) {
+        let (lapse, epitaph) = (timeline.missing_lapse(), Epitaph::after(&timeline, row));
+        // Only a lapse tells a copy that is behind which of its lines have expired, and which were removed.
+        if let Some(lapse) = &lapse
+            && findings.is_followed
+            && (row.has_line(Lapse::FIELD) || findings.copies.iter().any(|it| !it.covers(row)))
+        {
+            return Some(Ending::lapsing(row, &timeline, lapse));
+        }
+        if let Some(epitaph) = epitaph.filter(|_| findings.saves_epitaphs) {
+            destruction = destruction.merge(&epitaph.saving());
+        }
         return Some(Ending {
+            news: lapse.and(epitaph),
             survivors: timeline.last_end().map(|_| timeline.has_survivors()),
             ..Ending::merging(destruction)
         });
@@ -165,5 +188,6 @@ fn sweep(findings: &Findings) -> Option<Ending> {
         changes: vec![dating.assigning()],
         first: Vec::new(),
         survivors: None,
+        news: None,
     })
 }

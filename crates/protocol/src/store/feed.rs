@@ -7,6 +7,8 @@
 
 mod fate;
 #[cfg(test)]
+mod model;
+#[cfg(test)]
 mod stories;
 
 use std::ops::ControlFlow;
@@ -15,10 +17,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use cartwheel_causal::{Row, Timestamp};
 use cartwheel_disk::{Disk, DiskError, Edit};
+use cartwheel_expiry::Epitaph;
 use cartwheel_ring::{Key, Space};
 use serde::{Deserialize, Serialize};
 
-pub use self::fate::Fate;
+pub use self::fate::{End, Fate};
 use super::{Store, StoreUnavailable, layout};
 
 const CHANGES_PER_ENTRY: usize = 64;
@@ -90,7 +93,7 @@ impl FeedLog {
     }
 
     #[inline]
-    pub(super) fn wants(&self, is_copied: bool) -> bool {
+    pub(crate) fn wants(&self, is_copied: bool) -> bool {
         (self.is_recording() || self.held_bytes.is_some()) && (self.has_moved_in || !is_copied)
     }
 
@@ -146,11 +149,6 @@ fn encode(value: &impl Serialize) -> Bytes {
     encoded.expect("it can be written to memory").into()
 }
 
-/// Remarks are filed by periods of the length of the retention, and those of the last two are kept.
-fn period(time: Timestamp, retention: Duration) -> u64 {
-    time.0 / (retention.as_millis() as u64).max(1)
-}
-
 impl Fate {
     /// The change that a [`Self::Inherited`] stands for, unless it is too old. It waits for the device.
     pub fn inherited(
@@ -163,31 +161,6 @@ impl Fate {
         stored
             .map(|it| postcard::from_bytes(&it).map_err(damage))
             .transpose()
-    }
-
-    /// What a reader is to hear of a listed change, given what the copy has learnt since. It waits for the device.
-    pub fn as_known_on(
-        self,
-        disk: &dyn Disk,
-        nameless: &Key,
-        now: Timestamp,
-        retention: Duration,
-    ) -> Result<Option<Self>, DiskError> {
-        let mut fate = Some(self);
-        if matches!(fate, Some(Self::Expired(_))) {
-            let last = period(now, retention);
-            for period in last.saturating_sub(1)..=last {
-                let [from, until] = [&[][..], &[u8::MAX]]
-                    .map(|it| layout::feed_remark(period, nameless.as_bytes(), it));
-                disk.scan(&from, &until, &mut |_, value| {
-                    if let Ok(remark) = postcard::from_bytes(value) {
-                        fate = fate.take().and_then(|it| it.amended_by(&remark));
-                    }
-                    ControlFlow::Continue(())
-                })?;
-            }
-        }
-        Ok(fate)
     }
 }
 
@@ -212,26 +185,21 @@ impl FeedEntry {
 }
 
 impl Store {
-    /// `came_named` says that the change itself had the key's name, as every write has.
-    pub(super) fn list_change(&mut self, key: &Key, came_named: bool, old: &Row, new: &Row) {
-        if key.space() != Space::Cart {
-            return;
-        }
-        let (fate, remark) = Fate::of(old, new, came_named);
-        if let Some(fate) = fate {
+    pub(super) fn list_change(&mut self, key: &Key, old: &Row, new: &Row) {
+        if key.space() == Space::Cart
+            && let Some(fate) = Fate::of(old, new)
+        {
             self.feed.note(key, fate);
         }
-        if let Some(remark) = remark.filter(|_| self.feed.is_recording()) {
-            let (period, nameless) = (
-                period(self.feed.clock, self.feed.retention),
-                self.layout.nameless(key),
-            );
-            // The weight differs after each change.
-            let number = [&[0][..], &new.weight().to_be_bytes()].concat();
-            self.staging.set(
-                layout::feed_remark(period, nameless.as_bytes(), &number),
-                Some(encode(&remark)),
-            );
+    }
+
+    /// Lists an expiry that a read of this row is about to save, since no one copy may have all of its lines.
+    pub(crate) fn list_expiry(&mut self, key: &Key, row: &Row, epitaph: Epitaph) {
+        if self.feed.wants(false)
+            && let Some(fate) = Fate::expired(row, epitaph)
+        {
+            self.feed.note(key, fate);
+            self.force_batch();
         }
     }
 
@@ -283,9 +251,6 @@ impl Store {
             let from = std::mem::replace(&mut extent.start, place);
             (self.staging).drop_range(layout::feed_entry(from), layout::feed_entry(place));
             extent.is_whole = false;
-            let kept = period(self.feed.clock, self.feed.retention).saturating_sub(1);
-            let [from, until] = [0, kept.max(1)].map(|it| layout::feed_remark(it, &[], &[]));
-            self.staging.drop_range(from, until);
         }
         let since = self
             .feed

@@ -209,10 +209,6 @@ pub fn feed_inherited(time: u64, number: u64) -> Bytes {
     join(FEED, &[&[0xfe], &time.to_be_bytes(), &number.to_be_bytes()])
 }
 
-pub fn feed_remark(period: u64, nameless: &[u8], number: &[u8]) -> Bytes {
-    join(FEED, &[&[u8::MAX], &period.to_be_bytes(), nameless, number])
-}
-
 pub fn feed_entry(place: u64) -> Bytes {
     join(FEED, &[&place.to_be_bytes()])
 }

@@ -1,11 +1,14 @@
 //! What a change to one copy means to the feed's reader.
 //!
-//! Lists are read in no order with each other, so the end of a cart carries the dots that its copy had seen. Those tell whether
-//! another cart of that key has come and gone since.
+//! Lists are read in no order with each other, so the row's [`Epitaph`] says which end was the last. An entry adds only what the row has
+//! lost: the key's name, and the lines that expired. A copy lists those only if it has them all. So does the read that saves the expiry.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
-use cartwheel_causal::{KeyType, Row, Timestamp};
-use cartwheel_expiry::records::{DEADLINE, DESTROYED, FIELDS, PAST};
+use cartwheel_causal::{Row, Span, Timestamp, makes_a_key};
+use cartwheel_expiry::Epitaph;
+use cartwheel_expiry::records::{DESTROYED, FIELDS, Lapse, Record};
 use cartwheel_expiry::timeline::Timeline;
 use serde::{Deserialize, Serialize};
 
@@ -17,9 +20,9 @@ pub enum Fate {
     Written,
     /// Stands for [`Self::Ended`] below [`Level::V12`](crate::Level::V12), which the last three need.
     Emptied,
-    /// With the encoded row that has its last lines, and every other dot that the copy had seen.
+    /// With the encoded row that has its last lines, and its epitaph.
     Expired(Bytes),
-    /// It was emptied. With the encoded dots that the copy had seen.
+    /// It was emptied. With an encoded row that has its epitaph.
     Ended(Bytes),
     /// It has ended, but this copy missed too much to say how, or lacks its name. Only another owner's list has it.
     Unlisted,
@@ -27,89 +30,75 @@ pub enum Fate {
     Inherited(Timestamp, u64),
 }
 
-/// What a copy has learnt about an expiry after listing it.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) enum Remark {
-    /// These dots belong to no later cart. Once they are dead, the row cannot tell that.
-    NoLaterCart(Row),
-    /// Another cart has ended since the one with these lines.
-    Outdated(Row),
+/// How a reader is told that a cart has ended.
+pub enum End {
+    Emptied,
+    /// With what it held.
+    Expired(Arc<Row>),
 }
 
 impl Fate {
-    /// `came_named` says that the change itself had the key's name, as every write has.
-    pub(super) fn of(old: &Row, new: &Row, came_named: bool) -> (Option<Self>, Option<Remark>) {
-        if shown(new).key_type().is_some() {
-            return (Some(Self::Written), None);
+    pub(super) fn of(old: &Row, new: &Row) -> Option<Self> {
+        if shows_a_line(new) {
+            return Some(Self::Written);
         }
-        let (was, news) = (shown(old), news(new, old));
-        let (showed, has_news) = (was.key_type().is_some(), !news.is_empty());
-        let ended = || Some(Self::Ended(new.seen().encode().into()));
-        let expired = |last: &Row| Some(Self::expired(last, new));
-        let fate = if let Some(last) = last_expired(new) {
-            let lines = lines_of(&last);
-            let is_emptied =
-                (showed && !meet(&lines_of(&was), &lines)) || may_be_emptied(old, new, &last);
-            match (is_emptied, meet(&lines, old)) {
-                (true, true) => return (ended(), Some(Remark::Outdated(lines))),
-                (true, false) => return (Some(Self::Unlisted), None),
-                (false, _) if showed || has_news => expired(&last),
-                (false, _) => None,
-            }
-        } else {
+        let (before, epitaph) = (Epitaph::of(old), Epitaph::of(new));
+        let epitaph = epitaph.max(Epitaph::owed_by(old).unwrap_or_default());
+        let (has_news, showed) = (!news(new, old).is_empty(), shows_a_line(old));
+        let Some(end) = epitaph.expiry() else {
             let destroyed = dots_in(new, &[DESTROYED]).without(&dots_in(old, &[DESTROYED]));
-            let deadlines = |row| Row::killing(dots_in(row, &[DEADLINE]).live_spans());
-            let is_unsure = !destroyed.without(old).is_empty()
-                || (!destroyed.is_empty() && has_news && !came_named);
-            // A write that knows of an expiry spares its deadline.
-            let was_emptied_in_time =
-                || meet(&deadlines(old), &new.ended()) && last_expired(old).is_some();
-            if is_unsure {
-                return (Some(Self::Unlisted), None);
-            } else if showed && meet(&destroyed, &deadlines(&was)) {
-                expired(&was)
-            } else if showed || (destroyed.is_empty() && (has_news || was_emptied_in_time())) {
-                return (ended(), None);
-            } else {
-                None
+            if !destroyed.is_empty() && Epitaph::saved_in(new).is_none() {
+                return Self::of_an_old_sweep(old, new, &destroyed);
             }
+            let is_an_end = showed || has_news || before.expiry().is_some();
+            return is_an_end.then(|| Self::Ended(epitaph.saving().encode().into()));
         };
-        let dots = unseen(new, old);
-        let is_remarkable = !showed && !dots.is_empty() && shown_expiries(old).is_some();
-        (fate, is_remarkable.then_some(Remark::NoLaterCart(dots)))
+        let is_swept = |row| Epitaph::saved_in(row).and_then(Epitaph::expiry) == Some(end);
+        let was_known =
+            before.expiry() == Some(end) && (is_swept(old) || lapsed(old, end).is_some());
+        let whole = if is_swept(new) {
+            (!was_known).then(|| (!has_news).then_some(old))
+        } else {
+            let dots = lapsed(new, end);
+            let has_just = |dots: &Row| {
+                let last = Timeline::as_of(new, end).shown();
+                let lines = last.live_stamps().filter(|it| makes_a_key(it.0));
+                Row::killing(new.live_spans()).covers(dots)
+                    && dots.covers(&Row::killing(lines.map(|it| it.1)))
+            };
+            (!was_known || dots != lapsed(old, end)).then(|| dots.filter(has_just).map(|_| new))
+        };
+        Some((whole?.and_then(|row| Self::expired(row, epitaph))).unwrap_or(Self::Unlisted))
     }
 
-    fn expired(last: &Row, seen: &Row) -> Self {
-        Self::Expired(last.merge(&seen.seen().without(last)).encode().into())
-    }
-
-    /// `None` if nothing is left to tell.
-    pub(super) fn amended_by(self, remark: &Remark) -> Option<Self> {
-        match (self.last_lines(), remark) {
-            (Some(last), Remark::NoLaterCart(dots)) => Some(Self::expired(&last, dots)),
-            (Some(last), Remark::Outdated(lines)) if meet(&lines_of(&last), lines) => None,
-            _ => Some(self),
+    /// Below [`Level::V12`](crate::Level::V12) a sweep does not say whether it has destroyed a line.
+    fn of_an_old_sweep(old: &Row, new: &Row, deadlines: &Row) -> Option<Self> {
+        if !deadlines.without(old).is_empty() {
+            Some(Self::Unlisted)
+        } else if !shows_a_line(old) {
+            (!news(new, old).is_empty()).then_some(Self::Unlisted)
+        } else {
+            Some(Self::Expired(unexpired(old).encode().into()))
         }
     }
 
-    /// What the cart held, if this is an expiry.
-    pub fn last_lines(&self) -> Option<Row> {
-        match self {
-            Self::Expired(row) => Row::decode(row).ok(),
-            _ => None,
-        }
+    /// `None` unless the row has lines that the epitaph's deadline takes.
+    pub(super) fn expired(row: &Row, epitaph: Epitaph) -> Option<Self> {
+        let last = Timeline::as_of(row, epitaph.expiry()?).shown();
+        last.key_type()?;
+        Some(Self::Expired(last.merge(&epitaph.saving()).encode().into()))
     }
 
-    /// Whether this is why a read has found the cart empty, and no earlier end.
-    pub fn explains(&self, found: &Row) -> bool {
+    fn end(&self) -> Option<(Epitaph, End)> {
+        let epitaph = |row: &Row| Epitaph::saved_in(row).unwrap_or_default();
         match self {
-            Self::Written | Self::Unlisted | Self::Inherited(..) => false,
-            Self::Emptied => true,
-            Self::Expired(last) => Row::decode(last).is_ok_and(|it| news(found, &it).is_empty()),
-            Self::Ended(seen) => Row::decode(seen).is_ok_and(|seen| {
-                let later_expiries = dots_in(found, &[DESTROYED, PAST]).without(&seen);
-                later_expiries.is_empty() || news(found, &seen).is_empty()
-            }),
+            Self::Written | Self::Unlisted | Self::Inherited(..) => None,
+            Self::Emptied => Some((Epitaph::default(), End::Emptied)),
+            Self::Ended(seen) => Some((epitaph(&Row::decode(seen).ok()?), End::Emptied)),
+            Self::Expired(last) => {
+                let last = Row::decode(last).ok()?;
+                Some((epitaph(&last), End::Expired(last.into())))
+            }
         }
     }
 
@@ -121,55 +110,58 @@ impl Fate {
     }
 }
 
-fn shown(row: &Row) -> std::borrow::Cow<'_, Row> {
-    match shown_expiries(row) {
-        Some(_) => std::borrow::Cow::Owned(unexpired(row)),
-        None => row.hiding_moves(),
+impl End {
+    /// What a page with these entries says of a key that its read has found empty, with [this epitaph](crate::Found::epitaph).
+    /// `None` if the entry of its last end is on another page.
+    pub fn among(fates: &[Fate], found: Option<Epitaph>) -> Option<Self> {
+        let mut ends = Vec::from_iter(fates.iter().filter_map(Fate::end));
+        if let Some(found) = found {
+            // An entry may be of a write that has yet to reach the copies that were read.
+            let last = ends
+                .iter()
+                .map(|it| it.0)
+                .filter(|it| it.expiry().is_none());
+            let last = last.fold(found, Ord::max);
+            if last.expiry().is_none() {
+                return ends.first().map(|_| Self::Emptied);
+            }
+            ends.retain(|it| it.0.expiry() == last.expiry());
+        }
+        let ends = ends.into_iter().map(|it| it.1);
+        ends.reduce(|earlier, later| match (&earlier, &later) {
+            // A line from beyond a split may have reached only one copy yet.
+            (Self::Expired(a), Self::Expired(b))
+                if b.live_beyond(a).is_empty() && !a.live_beyond(b).is_empty() =>
+            {
+                earlier
+            }
+            _ => later,
+        })
     }
 }
 
-/// The cart as it was just before the last deadline that has passed, if the row still has lines of it.
-fn last_expired(row: &Row) -> Option<Row> {
-    row.key_type()?;
-    let end = Timeline::at(row, Timestamp(0)).last_end()?;
-    Some(Timeline::as_of(row, end).shown()).filter(|it| it.key_type().is_some())
+fn shows_a_line(row: &Row) -> bool {
+    match shown_expiries(row) {
+        Some(_) => unexpired(row).key_type().is_some(),
+        None => row.hiding_moves().key_type().is_some(),
+    }
 }
 
-/// Whether a change brings a checkout or a merge, beside the lines that expired `last`. Only a hash's emptying leaves a trace.
-fn may_be_emptied(old: &Row, new: &Row, last: &Row) -> bool {
-    let moved = |row: &Row| row.hiding_moves().hidden_by_moves().unwrap_or_default();
-    // The sweep leaves the same trace when it destroys an earlier cart.
-    let is_sweep = !(dots_in(new, &[DESTROYED]).without(&dots_in(old, &[DESTROYED]))).is_empty();
-    let trace = match last.key_type() {
-        _ if is_sweep => unseen(&new.dead(), old),
-        Some(KeyType::Hash) => new.shadows().without(&old.shadows()),
-        _ => unseen(&new.dead(), &old.dead()).without(&dots_in(old, &FIELDS)),
-    };
-    !trace.is_empty() || !moved(new).without(&moved(old)).is_empty()
+/// The dots that reads have shown as expired by a deadline, if any read has.
+fn lapsed(row: &Row, end: Timestamp) -> Option<Row> {
+    let lapses = Lapse::all_in(row).filter(|(_, it)| it.time == end);
+    lapses.map(|(_, it)| it.hidden).reduce(|a, b| a.merge(&b))
 }
 
-/// The dots of writes that a row has beyond those `seen`, as dead.
-fn unseen(row: &Row, seen: &Row) -> Row {
-    Row::killing(row.spans().filter(|it| it.lane.shadowed().is_none())).without(seen)
-}
-
-/// Those of them that are lines, or may have been.
+/// The dots that a row has beyond those `seen` and that are lines, or may have been, as dead.
 fn news(row: &Row, seen: &Row) -> Row {
-    (unseen(row, seen).without(&dots_in(row, &FIELDS))).without(&row.bookkeeping())
-}
-
-/// The dots of the live lines, as dead.
-fn lines_of(row: &Row) -> Row {
-    let moves = dots_in(row, &[cartwheel_causal::MOVES_FIELD]);
-    news(row, &row.ended()).without(&moves)
+    let is_issued = |it: &Span| it.lane.shadowed().is_none() && !it.lane.holds_a_time();
+    let unseen = Row::killing(row.spans().filter(is_issued)).without(seen);
+    (unseen.without(&dots_in(row, &FIELDS))).without(&row.bookkeeping())
 }
 
 /// What is live or superseded in some fields.
 fn dots_in(row: &Row, fields: &[&[u8]]) -> Row {
     let part = row.only_fields(fields.iter().copied());
     part.without(&part.dead())
-}
-
-fn meet(a: &Row, b: &Row) -> bool {
-    a.spans().any(|span| b.has_seen_any(span))
 }

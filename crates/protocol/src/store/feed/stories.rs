@@ -1,15 +1,21 @@
 //! What a reader is told who comes to one copy's list only after all has happened.
 
-use cartwheel_causal::{Allocation, Change, Context, Lane, Need, Plan, Span, Stamp};
-use cartwheel_expiry::records::Record;
+use cartwheel_causal::{Allocation, Change, Context, Lane, Need, Plan, Span, makes_a_key};
 use cartwheel_expiry::timeline::Timeline;
-use cartwheel_expiry::{self as expiry, Clocks, Deadline, Moment};
+use cartwheel_expiry::{self as expiry, Clocks, Deadline, Evidence, Moment};
 
 use super::*;
+use crate::expiry::{Findings, Verdict, judge};
+use crate::store::Parcel;
 use crate::store::memory::Memory;
 
 /// The row after a write that a client makes at `now`, having read it.
 fn write(row: &Row, now: u64, changes: impl FnOnce(&Moment) -> Vec<Change>) -> Row {
+    let written = row.merge(&delta(row, now, changes));
+    Owner::new().gets(|_| written).row.clone()
+}
+
+pub fn delta(row: &Row, now: u64, changes: impl FnOnce(&Moment) -> Vec<Change>) -> Row {
     let (timestamp, lane, mut end) = (Timestamp(now), Lane(now << 16), 0);
     let timeline = Timeline::at(row, timestamp);
     let moment = timeline.moment(Some(Clocks {
@@ -27,15 +33,11 @@ fn write(row: &Row, now: u64, changes: impl FnOnce(&Moment) -> Vec<Change>) -> R
     };
     let spans = plan.needs().map(dots).collect();
     let allocation = Allocation { spans, timestamp };
-    let stamp = Stamp {
-        made: timestamp,
-        born: Some(timestamp),
-        is_amended: false,
-        name: None,
-    };
+    let stamp = expiry::stamp_at_home(row, &Row::default(), timestamp, false);
     expiry::complete(&mut plan, Some(&context), &allocation, Some(stamp));
     let delta = expiry::delta(&plan, Some(&context), timestamp, &allocation);
-    row.merge(&expiry::stamped(delta, stamp, |span| span.lane == lane))
+    let delta = expiry::with_signs(delta, Some(&context));
+    expiry::stamped(delta, stamp, |span| span.lane == lane)
 }
 
 fn put(row: &Row, now: u64, item: &str) -> Row {
@@ -54,39 +56,82 @@ fn expire(row: &Row, now: u64, at: u64) -> Row {
     })
 }
 
-fn lapse(row: &Row, now: u64) -> Row {
-    let lapse = Timeline::at(row, Timestamp(now)).missing_lapse().unwrap();
-    let spans = [Span {
-        lane: Lane(now << 16),
-        start: 0,
-        end: 1,
-    }]
-    .into_iter()
-    .collect();
-    let allocation = Allocation {
-        spans,
-        timestamp: Timestamp(now),
+/// What a read of these copies must save, if `owner` makes it.
+pub fn ending(owner: &mut Owner, copies: &[Row], now: u64, evidence: Evidence) -> Option<Row> {
+    let (row, timestamp) = (Row::merge_all(&mut copies.to_vec()), Timestamp(now));
+    let differ = copies.iter().any(|it| *it != row);
+    let Verdict::SaveFirst(ending, ..) = judge(&Findings {
+        row: &row,
+        copies: if differ { copies } else { &[] },
+        is_degraded: false,
+        misses_an_owner: false,
+        is_majority: true,
+        missed_a_holder: false,
+        evidence,
+        clocks: None,
+        own_clock: timestamp,
+        agreed_before: timestamp,
+        horizon: timestamp,
+        saves_epitaphs: true,
+        is_followed: true,
+    }) else {
+        return None;
     };
-    row.merge(&Plan::of(vec![lapse.assigning()]).delta(None, &allocation))
+    if let Some(epitaph) = ending.news {
+        owner.store.list_expiry(&key(), &row, epitaph);
+        owner.disk.sync(&mut owner.store, 1);
+    }
+    let (lane, start, end) = (Lane(now << 16), 0, 1);
+    let spans = [Span { lane, start, end }].into_iter().collect();
+    Some(Plan::of(ending.changes).delta(None, &Allocation { spans, timestamp }))
+}
+
+fn after_a_read(row: &Row, now: u64, evidence: Evidence) -> Row {
+    let copies = std::slice::from_ref(row);
+    row.merge(&ending(&mut Owner::new(), copies, now, evidence).unwrap())
+}
+
+fn lapse(row: &Row, now: u64) -> Row {
+    after_a_read(row, now, Evidence::None)
 }
 
 fn sweep(row: &Row, now: u64) -> Row {
-    let now = Timestamp(now);
-    row.merge(&Timeline::as_of(row, now).destruction(now).unwrap())
+    after_a_read(row, now, Evidence::Sweep)
 }
 
-struct Owner {
+pub fn words_for<'a>(expired: impl Iterator<Item = &'a [u8]>) -> String {
+    Vec::from_iter(expired.map(|it| it.escape_ascii().to_string())).join("+") + " expired"
+}
+
+/// What a page with these entries says, if its read finds this row.
+pub fn last_word(fates: &[Fate], row: &Row) -> Option<String> {
+    let shown = expiry::unexpired(row);
+    if shown.key_type().is_some() {
+        return Some("write".into());
+    }
+    Some(match End::among(fates, Epitaph::if_known(row))? {
+        End::Expired(last) => words_for(last.fields_under(&[]).filter(|it| makes_a_key(it))),
+        End::Emptied => "delete".into(),
+    })
+}
+
+fn key() -> Key {
+    Key::new(Space::Cart, b"ada").unwrap()
+}
+
+pub struct Owner {
     disk: Memory,
     store: Store,
-    row: Row,
+    pub row: Row,
 }
 
 impl Owner {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let disk = Memory::default();
         let mut store = disk.open();
-        store.feed.is_at_v12 = true;
+        (store.feed.is_at_v12, store.feed.has_moved_in) = (true, true);
         store.keep_feed_from(0, Timestamp(1));
+        disk.sync(&mut store, 1);
         Self {
             disk,
             store,
@@ -101,50 +146,42 @@ impl Owner {
         owner
     }
 
-    fn gets(&mut self, change: impl FnOnce(&Row) -> Row) -> &mut Self {
-        let (key, new) = (Key::new(Space::Cart, b"ada").unwrap(), change(&self.row));
-        self.store.list_change(&key, true, &self.row, &new);
-        self.store.force_batch();
+    pub fn gets(&mut self, change: impl FnOnce(&Row) -> Row) -> &mut Self {
+        self.merges(&change(&self.row), true)
+    }
+
+    pub fn merges(&mut self, row: &Row, is_named: bool) -> &mut Self {
+        let key = match is_named {
+            true => key(),
+            false => self.store.layout.nameless(&key()),
+        };
+        let merged = self
+            .store
+            .merge(&Parcel::bare(key, row.encode().into()), row);
+        self.row = Row::clone(&merged.unwrap().row);
         self.disk.sync(&mut self.store, 1);
-        self.row = new;
         self
     }
 
-    /// The ends in its list that hold for a read of `row`.
-    fn tells_beside(&self, row: &Row) -> Vec<String> {
+    pub fn list(&self) -> Vec<Fate> {
         let mut changes = Vec::new();
         let visit = |_, entry: FeedEntry| {
             changes.extend(entry.changes);
             ControlFlow::Continue(())
         };
         FeedEntry::scan(&self.disk, 0..self.store.feed.extent().unwrap().end, visit).unwrap();
-        let (layout, feed) = (&self.store.layout, &self.store.feed);
-        let amended = |(key, fate): (Key, Fate)| {
-            fate.as_known_on(
-                &self.disk,
-                &layout.nameless(&key),
-                feed.clock,
-                feed.retention,
-            )
-            .unwrap()
-        };
-        let told = |fate: Fate| match fate.last_lines() {
-            Some(last) => {
-                Vec::from_iter(
-                    ["mug", "pen"]
-                        .into_iter()
-                        .filter(|it| last.has_line(it.as_bytes())),
-                )
-                .join("+")
-                    + " expired"
-            }
-            None => "delete".into(),
-        };
-        let fates = changes.into_iter().filter_map(amended);
-        fates
-            .filter(|it| it.explains(&expiry::unexpired(row)))
-            .map(told)
-            .collect()
+        changes.into_iter().map(|it| it.1).collect()
+    }
+
+    /// What the pages say that each have one of its entries, if their reads find `row`.
+    fn tells_beside(&self, row: &Row) -> Vec<String> {
+        let words = self
+            .list()
+            .into_iter()
+            .filter_map(|it| last_word(&[it], row));
+        let mut words = Vec::from_iter(words);
+        words.dedup_by(|a, b| a == b && a == "delete");
+        words
     }
 
     fn tells(&self) -> Vec<String> {
@@ -189,7 +226,7 @@ fn an_owner_that_missed_a_checkout_does_not_tell_of_the_expiry_before_it() {
     let mut owner = Owner::of_a_mug();
     owner.gets(|it| lapse(it, 11));
     let others = remove(&put(&owner.row, 12, "pen"), 13, "pen");
-    assert_eq!(owner.tells_beside(&others), [""; 0]);
+    assert_eq!(owner.tells_beside(&others), ["delete"]);
     assert_eq!(owner.gets(|_| others).tells(), ["delete"]);
 }
 
@@ -247,20 +284,49 @@ fn a_leaver_owes_its_list_until_an_heir_has_every_change() {
     );
 }
 
+#[test]
+fn an_expiry_has_every_line_although_no_copy_had_them_all() {
+    let (mut owner, mut other) = (Owner::new(), Owner::new());
+    other.gets(|it| put(it, 1, "pen"));
+    owner.gets(|it| expire(&put(it, 2, "mug"), 3, 10));
+    for now in 20..22 {
+        let copies = [owner.row.clone(), other.row.clone()];
+        let delta = ending(&mut owner, &copies, now, Evidence::Sweep).unwrap_or_default();
+        owner.gets(|_| delta.clone());
+        other.gets(|_| delta);
+    }
+    assert!(!owner.row.has_contents() && other.tells().is_empty());
+    assert_eq!(owner.tells(), ["mug+pen expired"]);
+}
+
+#[test]
+fn an_expiry_is_told_although_its_sweep_saved_no_epitaph() {
+    let old_sweep = |row: &Row| {
+        let now = Timestamp(20);
+        Timeline::as_of(row, now).destruction(now).unwrap()
+    };
+    let mut was_read = Owner::of_a_mug();
+    was_read.gets(|it| lapse(it, 11));
+    for mut owner in [Owner::of_a_mug(), was_read] {
+        assert_eq!(owner.gets(old_sweep).tells(), ["mug expired"]);
+    }
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
-    #[should_panic = "the expiry lacks a line"]
-    fn an_expiry_has_a_line_that_was_destroyed_before_it_reached_this_copy() {
-        let mut owner = Owner::new();
-        let pen = put(&Row::default(), 1, "pen");
-        owner.gets(|it| expire(&put(it, 2, "mug"), 3, 10));
-        owner.gets(|it| sweep(&it.merge(&pen), 20));
+    #[should_panic = "the earlier cart comes last"]
+    fn a_checkout_beyond_a_split_is_told_after_an_expiry_that_it_never_heard_of() {
+        let (mut near, mut far) = (Owner::of_a_mug(), Owner::new());
+        near.gets(|it| lapse(it, 11));
+        far.gets(|it| put(it, 12, "pen"))
+            .gets(|it| remove(it, 13, "pen"))
+            .gets(|_| near.row);
         assert_eq!(
-            owner.tells(),
-            ["mug+pen expired"],
-            "the expiry lacks a line"
+            far.tells().last().unwrap(),
+            "delete",
+            "the earlier cart comes last"
         );
     }
 }
