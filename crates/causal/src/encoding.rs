@@ -1,12 +1,13 @@
 //! A row as bytes: the same on disk, between nodes, and inside contexts and tokens.
 //!
 //! ```text
-//! row   = (label-count << 1 | has-more) label* [more] (run | shadow)* receipt*   the empty row is no bytes at all
+//! row   = (label-count << 1 | has-more) label* [more] [epitaph] (run | shadow)* receipt*   the empty row is no bytes at all
 //! more  = notes | 0 0 (stamp-bytes << 1 | has-notes) stamps [notes]
 //! notes = aliases | 0 burials (aliases | 0)
 //! run   = head [lane-step] [gap] units
 //! head  = state << 2 | has-lane-step << 1 | has-gap                     state: 0 is dead, else 1 + label
 //! shadow = ((1 + label-count + place) << 2 | has-gap) [gap]
+//! epitaph = ((1 + label-count + (units >> 40)) << 2) units:5            a dead run from the start of `Lane::EPITAPH`
 //! ```
 //!
 //! Numbers are LEB128. A run starts where the last one in its lane ended unless it has a gap, so the
@@ -26,6 +27,8 @@ use crate::{Lane, Row, Span};
 
 const HAS_GAP: u64 = 1;
 const HAS_LANE_STEP: u64 = 2;
+/// Those of an epitaph.
+const LOW_BYTES: usize = 5;
 /// No notes begin so.
 const BEFORE_STAMPS: [u8; 2] = [0, 0];
 const NOWHERE: Span = Span {
@@ -63,7 +66,16 @@ impl Row {
         }
         self.encode_notes(&mut out);
         let mut last = NOWHERE;
-        for &run @ Run { span, state } in runs {
+        let epitaph = runs.first().filter(|it| is_epitaph(**it));
+        if let Some(Run { span, .. }) = epitaph {
+            put(
+                &mut out,
+                (1 + labels.len() as u64 + (span.end >> (8 * LOW_BYTES))) << 2,
+            );
+            out.extend(&span.end.to_le_bytes()[..LOW_BYTES]);
+            last = *span;
+        }
+        for &run @ Run { span, state } in &runs[usize::from(epitaph.is_some())..] {
             if let Some((place, gap)) = as_shadow(runs, run) {
                 let flags = if gap > 0 { HAS_GAP } else { 0 };
                 put(&mut out, ((1 + labels.len() + place) as u64) << 2 | flags);
@@ -123,9 +135,11 @@ impl Row {
                 break;
             }
             let run = match (head >> 2).checked_sub(1 + labels.len() as u64) {
+                Some(high) if runs.is_empty() && head & 3 == 0 => take_epitaph(&mut bytes, high)?,
                 Some(place) => take_shadow(&mut bytes, head, place as usize, &runs)?,
                 None => Some(take_run(&mut bytes, head, last)?)
                     .filter(|run| as_shadow(&runs, *run).is_none())
+                    .filter(|run| !(runs.is_empty() && is_epitaph(*run)))
                     .ok_or(Malformed)?,
             };
             if run.state != DEAD {
@@ -204,6 +218,22 @@ pub(crate) fn take_notes(
         aliases = Aliases::decode(bytes)?;
     }
     Ok((aliases, burials))
+}
+
+/// Whether a first run has the short form, which keeps what an expired key leaves within 40 bytes.
+fn is_epitaph(Run { span, state }: Run) -> bool {
+    (span.lane, span.start, state) == (Lane::EPITAPH, 0, DEAD) && span.is_valid()
+}
+
+fn take_epitaph(bytes: &mut &[u8], high: u64) -> Result<Run, Malformed> {
+    let mut end = [0; 8];
+    end[..LOW_BYTES].copy_from_slice(bytes.split_off(..LOW_BYTES).ok_or(Malformed)?);
+    end[LOW_BYTES] = high.try_into().or(Err(Malformed))?;
+    let (lane, start, end) = (Lane::EPITAPH, 0, u64::from_le_bytes(end));
+    let (span, state) = (Span { lane, start, end }, DEAD);
+    Some(Run { span, state })
+        .filter(|it| is_epitaph(*it))
+        .ok_or(Malformed)
 }
 
 /// The place and the gap of a run that is encoded as a shadow.

@@ -72,6 +72,30 @@ pub struct Incarnation {
 }
 
 impl Incarnation {
+    /// A generation's first revision is a multiple of this, which counts [leaves](Self::leaves_in_a_row).
+    const REVISIONS_PER_LEAVE: u32 = 1 << 13;
+    const MOST_LEAVES: u32 = 6;
+
+    /// The first of a name's next generation, on this one's disk.
+    pub fn after(self, gone: &Member) -> Self {
+        let last = gone.incarnation;
+        let leaves = match gone.phase == Phase::Left && last.term <= 1 {
+            true => (last.leaves_in_a_row() + 1).min(Self::MOST_LEAVES),
+            false => 0,
+        };
+        Self {
+            generation: last.generation.saturating_add(1),
+            term: 1,
+            revision: leaves * Self::REVISIONS_PER_LEAVE,
+            ..self
+        }
+    }
+
+    /// At least so many generations just before this one have left in good order, and none since has changed its disk.
+    pub fn leaves_in_a_row(self) -> u32 {
+        self.revision / Self::REVISIONS_PER_LEAVE
+    }
+
     /// The incarnation that takes over from this one, on the same disk or another.
     pub fn succeeded_on(self, disk: u32) -> Self {
         if disk == self.disk {

@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use cartwheel_causal::Timestamp;
 use cartwheel_protocol::FeedExtent;
-use cartwheel_ring::{NodeId, Partition};
+use cartwheel_ring::{Incarnation, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 
 use super::losses::Tally;
 
 const CHECK_BYTES: usize = 8;
 /// A cursor of version 0.2 lacks the last fields. Each of these bytes makes one of them empty.
-const EMPTY_FIELDS: [u8; 4] = [0; 4];
+const EMPTY_FIELDS: [u8; 5] = [0; 5];
 
 /// One reader's share of the partitions.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +57,9 @@ pub(super) struct Progress {
     pub standing: Standing,
     /// Changes have been missed since the reader last caught up.
     pub has_gap: bool,
+    /// That of the name's holder, if it is known. These come last in an encoded cursor.
+    #[serde(skip)]
+    pub generation: Option<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,8 +130,22 @@ impl Cursor {
         without.map(|it| it.0).collect()
     }
 
+    /// Forgets a list that has gone to an heir, if another node has taken its member's name. That one is then a newcomer like any other.
+    pub(super) fn follow_name(&mut self, member: NodeId, holder: Incarnation) {
+        let known = self.lists.get(&member).and_then(|it| it.generation);
+        let leavers = known.map_or(0, |it| holder.generation.saturating_sub(it));
+        if (1..=holder.leaves_in_a_row()).contains(&leavers) {
+            self.lists.remove(&member);
+            // Its heir may have been drained before it inherited.
+            self.round_began = None;
+        }
+    }
+
     pub fn encode(&self, cluster: &str) -> String {
-        let mut bytes = postcard::to_stdvec(self).expect("it can be written to memory");
+        let number = |it: &Progress| it.generation.map_or(0, |it| it.saturating_add(1));
+        let generations = Vec::from_iter(self.lists.values().map(number));
+        let mut bytes =
+            postcard::to_stdvec(&(self, generations)).expect("it can be written to memory");
         bytes.extend(check(cluster, &bytes));
         BASE64_URL_SAFE_NO_PAD.encode(bytes)
     }
@@ -137,8 +154,12 @@ impl Cursor {
     pub fn decode(text: &str, cluster: &str) -> Option<Self> {
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
         let (bytes, given) = bytes.split_last_chunk()?;
-        (*given == check(cluster, bytes))
-            .then(|| postcard::from_bytes(&[bytes, &EMPTY_FIELDS].concat()).ok())?
+        let bytes = (*given == check(cluster, bytes)).then(|| [bytes, &EMPTY_FIELDS].concat())?;
+        let (mut cursor, generations): (Self, Vec<u32>) = postcard::from_bytes(&bytes).ok()?;
+        for (progress, number) in cursor.lists.values_mut().zip(generations) {
+            progress.generation = number.checked_sub(1);
+        }
+        Some(cursor)
     }
 }
 
@@ -163,6 +184,7 @@ mod tests {
             },
             standing: Standing::Behind,
             has_gap: false,
+            generation: None,
         };
         let doubted = |cursor: &Cursor, is_whole| {
             cursor.newcomers_without_a_past(members.into_iter(), |_| is_whole)

@@ -152,6 +152,7 @@ mod known_issues {
                 position,
                 standing: Standing::Drained,
                 has_gap: false,
+                generation: None,
             };
             cursor
                 .lists

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use cartwheel_causal::Timestamp;
 use cartwheel_protocol::{Fate, Level, Node};
-use cartwheel_ring::{Awaits, Key, NodeId, Phase};
+use cartwheel_ring::{Awaits, Incarnation, Key, NodeId, Phase};
 use cartwheel_runtime::{Stopped, clock};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use tokio::sync::{SemaphorePermit, mpsc};
 use tokio::time::{Instant, timeout_at};
@@ -48,6 +48,10 @@ pub(crate) struct Page {
     pub carts: Vec<Named>,
     pub cursor: Cursor,
     pub is_caught_up: bool,
+    /// It has met only carts that cannot be read.
+    pub is_stuck: bool,
+    /// No list has more that a next page could give.
+    pub has_asked_all: bool,
 }
 
 pub(crate) struct Named {
@@ -62,6 +66,8 @@ struct Roster {
     /// Those with the same partitions are side by side, so a page names a cart once.
     present: Vec<NodeId>,
     away: BTreeSet<NodeId>,
+    /// The holders of names that others had before.
+    successors: BTreeMap<NodeId, Incarnation>,
     /// They own nothing any more.
     leaving: BTreeSet<NodeId>,
     /// Those that the cursor still has, each with its data center.
@@ -91,9 +97,15 @@ impl Roster {
             roster.leaving.extend(owns_nothing.then_some(id));
             roster.away.extend((!node.is_reachable(id)).then_some(id));
             roster.present.push(id);
+            (roster.successors)
+                .extend((member.incarnation.generation > 0).then_some((id, member.incarnation)));
         }
         (roster.present).sort_by_cached_key(|id| (node.ring().number_of(*id), *id));
         roster
+    }
+
+    fn generation(&self, member: NodeId) -> Option<u32> {
+        Some(self.successors.get(&member).map_or(0, |it| it.generation))
     }
 
     fn in_reach(&self) -> impl Iterator<Item = NodeId> {
@@ -206,6 +218,7 @@ impl Feed {
                 position: answer.reached,
                 standing: Standing::Drained,
                 has_gap: false,
+                generation: roster.generation(member),
             };
             cursor.lists.insert(member, progress);
         }
@@ -237,6 +250,9 @@ impl Feed {
             cursor
                 .round_began
                 .take_if(|_| standing == Some(Standing::Behind));
+        }
+        for (member, holder) in &roster.successors {
+            cursor.follow_name(*member, *holder);
         }
         let asked = self.members_to_ask(&mut cursor, &mut roster).await;
 
@@ -330,8 +346,14 @@ impl Feed {
 }
 
 impl Gathered<'_> {
-    /// The `limit` carts that changed first.
-    pub fn page(&self, limit: usize) -> Page {
+    /// If not, this node is cut off, and another can read more.
+    pub fn reaches_most(&self) -> bool {
+        2 * self.roster.away.len() < self.roster.present.len()
+    }
+
+    /// The `limit` carts that changed first. A list waits at its first cart that is `unreadable`, and the others go on.
+    pub fn page(&self, limit: usize, unreadable: &HashSet<Key>) -> Page {
+        let mut waiting = BTreeSet::new();
         let (mut carts, mut places) = (Vec::<Named>::new(), HashMap::<&Key, usize>::default());
         let mut taken = vec![0; self.answers.len()];
         let lists = (self.answers.values().enumerate())
@@ -340,6 +362,8 @@ impl Gathered<'_> {
             let Change { key, fate, .. } = change;
             if number == taken[list] && *fate == Fate::Unlisted {
                 taken[list] += 1;
+            } else if number == taken[list] && unreadable.contains(key) {
+                waiting.extend(self.answers.keys().nth(list).copied());
             } else if number == taken[list] && (carts.len() < limit || places.contains_key(key)) {
                 taken[list] += 1;
                 let place = *places.entry(key).or_insert(carts.len());
@@ -378,6 +402,9 @@ impl Gathered<'_> {
                 position,
                 standing,
                 has_gap: answer.has_gap || cursor.lists.get(member).is_some_and(|it| it.has_gap),
+                generation: roster
+                    .generation(*member)
+                    .max(cursor.lists.get(member).and_then(|it| it.generation)),
             };
             if cursor.lists.insert(*member, progress).is_none() {
                 cursor.arrived.push(*member);
@@ -388,6 +415,9 @@ impl Gathered<'_> {
             roster.end_round(&mut cursor);
         }
         Page {
+            is_stuck: !waiting.is_empty() && carts.is_empty(),
+            has_asked_all: roster.groups() == 1
+                && roster.behind(&cursor).all(|it| waiting.contains(&it)),
             carts,
             cursor,
             is_caught_up,
@@ -439,6 +469,7 @@ mod tests {
                     position,
                     standing,
                     has_gap: id == 0,
+                    generation: None,
                 },
             );
         }
@@ -449,7 +480,7 @@ mod tests {
                 roster: roster(),
                 _turn: pages.try_acquire().unwrap(),
             }
-            .page(1)
+            .page(1, &HashSet::default())
         };
         roster().begin_round(&mut cursor, &answers(0..=LAST));
         let first = page(cursor, answers(0..LAST));

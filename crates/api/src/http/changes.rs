@@ -1,6 +1,7 @@
 //! `/v1/changes`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -9,7 +10,9 @@ use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use cartwheel_protocol::{End, Found, Read};
 use cartwheel_ring::Key;
+use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Cart, Problem, Reservation};
@@ -20,6 +23,10 @@ use crate::store::{Failure, Store};
 
 const DEFAULT_LIMIT: usize = 100;
 const MAX_LIMIT: usize = 1000;
+/// For so long a page looks for carts that can be read, beside some that cannot.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// A reader that has not caught up asks again at once.
+const PAUSE_WHEN_STUCK: Duration = Duration::from_millis(500);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -111,15 +118,26 @@ pub async fn read_changes(
     }
 
     let gathered = feed.gather(cursor, limit).await?;
+    let (mut unreadable, began) = (HashSet::default(), Instant::now());
     let (page, found) = loop {
-        let page = gathered.page(limit);
+        let page = gathered.page(limit, &unreadable);
+        match (page.is_stuck, page.has_asked_all) {
+            (true, true) => return Err(Failure::CannotList.into()),
+            (true, false) => sleep(PAUSE_WHEN_STUCK).await,
+            (false, _) => {}
+        }
         let reads = page.carts.iter().map(|it| Read {
             strict: true,
             ..Read::of(it.key.clone())
         });
-        match reservation.read_together(store, reads.collect()).await {
+        let note = |read: &Read| _ = unreadable.insert(read.key.clone());
+        match reservation
+            .read_noting_refusals(store, reads.collect(), note)
+            .await
+        {
             // They are too large for one page.
             Err(Failure::Wrong(_)) if page.carts.len() > 1 => limit = page.carts.len() / 2,
+            Err(Failure::Refused(_)) if gathered.reaches_most() && began.elapsed() < PATIENCE => {}
             Err(Failure::Refused(_)) => return Err(Failure::CannotList.into()),
             found => break (page, found?),
         }

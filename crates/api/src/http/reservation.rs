@@ -57,7 +57,21 @@ impl Reservation {
         store: &Store,
         reads: Vec<Read>,
     ) -> Result<Vec<Found>, Failure> {
-        let outcome = read_together(&store.handle, &self.client, reads, |_, _| {}).await?;
+        self.read_noting_refusals(store, reads, |_| {}).await
+    }
+
+    pub(super) async fn read_noting_refusals(
+        &self,
+        store: &Store,
+        reads: Vec<Read>,
+        mut note: impl FnMut(&Read),
+    ) -> Result<Vec<Found>, Failure> {
+        let outcome = read_together(&store.handle, &self.client, reads, |read, outcome| {
+            if matches!(outcome, Ok(cartwheel_protocol::Reply::Refused(_))) {
+                note(read);
+            }
+        })
+        .await?;
         let (found, permit) = outcome.ok_or_else(|| {
             Wrong::Syntax("these carts are too large for one batch; send several".into())
         })?;

@@ -150,7 +150,7 @@ pub async fn read_together(
     handle: &Handle,
     memory: &(impl ReplyMemory + Sync),
     mut reads: Vec<Read>,
-    amend: impl Fn(&Read, &mut Result<Reply, Stopped>),
+    mut amend: impl FnMut(&Read, &mut Result<Reply, Stopped>),
 ) -> Result<Option<(Vec<Found>, MemoryPermit)>, Failure> {
     reads
         .iter_mut()
@@ -163,10 +163,10 @@ pub async fn read_together(
         let permit = memory.reserve(memory_to_read(bytes)).await;
         let calls = stream::iter(reads.clone())
             .map(|read| memory.client().call(handle, Request::Read(read)));
-        let outcomes: Vec<_> = calls.buffered(READS_AT_ONCE).collect().await;
+        let mut outcomes: Vec<_> = calls.buffered(READS_AT_ONCE).collect().await;
+        (reads.iter().zip(&mut outcomes)).for_each(|(read, outcome)| amend(read, outcome));
         let mut found = Vec::new();
-        for (read, mut outcome) in reads.iter_mut().zip(outcomes) {
-            amend(read, &mut outcome);
+        for (read, outcome) in reads.iter_mut().zip(outcomes) {
             match outcome {
                 Ok(Reply::TooLarge { bytes, .. }) => read.max_bytes = bytes + bytes / 8,
                 outcome => found.push(store::found(outcome)?),

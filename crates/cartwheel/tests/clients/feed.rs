@@ -159,6 +159,53 @@ fn a_cursor_outlasts_leaves_in_every_data_center_and_gets_what_only_the_leavers_
 }
 
 #[test]
+fn a_cursor_outlasts_leavers_whose_names_are_used_again() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    for dc in ["east", "central", "west"] {
+        cluster.join(dc)?;
+    }
+    cluster.settle()?;
+    let mut reader = Reader::begin(&mut cluster, "")?;
+    let filled = for_each_cart(&cluster, "HSET KEY mug 1", &json!(["write", {"mug": 1}]))?;
+    for node in ["east-2", "central-2", "west-2"] {
+        cluster.leave(node)?;
+        cluster.settle()?;
+        cluster.rejoin(node)?;
+        cluster.settle()?;
+    }
+    reader.follow(&mut cluster, NODE, &filled)
+}
+
+#[test]
+fn carts_that_cannot_be_read_hold_up_no_others() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    for dc in ["east", "central", "west"] {
+        cluster.join(dc)?;
+    }
+    cluster.settle()?;
+    let mut reader = Reader::begin(&mut cluster, "")?;
+    let filled = for_each_cart(&cluster, "HSET KEY mug 1", &json!(["write", {"mug": 1}]))?;
+    let away = ["central-2", "west-2"].map(String::from);
+    cluster.kill_all(&away)?;
+    cluster.wait_for("the carts that can be read", |cluster| {
+        let has_caught_up = reader.catch_up(cluster, NODE).is_ok();
+        ensure!(!has_caught_up || reader.known.len() == 20);
+        let carts = filled.as_object().unwrap().keys();
+        for cart in carts.filter(|it| !reader.known.contains_key(*it)) {
+            let path = format!("/v1/carts/{cart}?strict=true");
+            ensure!(
+                cluster.client(NODE).get(&path)?.status == 503,
+                "{cart} is held up"
+            );
+        }
+        ensure!(!reader.known.is_empty());
+        Ok(())
+    })?;
+    cluster.restart_all(&away)?;
+    reader.follow(&mut cluster, NODE, &filled)
+}
+
+#[test]
 fn an_owner_that_missed_a_checkout_does_not_stand_for_the_lost_lists_that_had_it() -> Result<()> {
     let mut cluster = three_nodes()?;
     let mut reader = Reader::begin(&mut cluster, "")?;

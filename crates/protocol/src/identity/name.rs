@@ -213,12 +213,7 @@ impl Name {
         }
         if self.is_newcomer && listed.phase.is_gone() {
             self.take_from(listed);
-            let generation = listed.incarnation.generation.saturating_add(1);
-            self.record.incarnation = Incarnation {
-                generation,
-                term: 1,
-                ..self.record.incarnation
-            };
+            self.record.incarnation = self.record.incarnation.after(listed);
             return Some(self.announcement(Phase::Active));
         }
         if listed.is_later_than(&self.record) {

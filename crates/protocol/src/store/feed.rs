@@ -27,6 +27,8 @@ use super::{Store, StoreUnavailable, layout};
 const CHANGES_PER_ENTRY: usize = 64;
 /// What a new process keeps in memory, until it hears whether there is a reader. With more, its log begins with a gap.
 const MAX_HELD_BYTES: usize = 4 << 20;
+/// Leavers' changes are filed by stretches of so many places, and then by time. So they can go with their entries, or by their own age.
+const STRETCH: u64 = 32 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FeedEntry {
@@ -59,6 +61,8 @@ pub struct FeedLog {
     held_bytes: Option<usize>,
     filling: Vec<(Key, Fate)>,
     owes_an_entry: bool,
+    /// The bytes that `filling` has filed apart. They take up places too.
+    inherited_bytes: u64,
     pub(crate) clock: Timestamp,
     /// The rows that a new owner copies are no news.
     pub(crate) has_moved_in: bool,
@@ -100,6 +104,7 @@ impl FeedLog {
     fn note(&mut self, key: &Key, fate: Fate) {
         let fate = match if key.has_name() { fate } else { Fate::Unlisted } {
             Fate::Ended(_) if !self.is_at_v12 => Fate::Emptied,
+            Fate::Expired(last) if !self.is_at_v12 => Fate::Expired(fate::without_epitaph(last)),
             Fate::Unlisted if !self.is_at_v12 => return,
             fate => fate,
         };
@@ -118,6 +123,7 @@ impl FeedLog {
             return;
         };
         self.filling.dedup();
+        extent.end += std::mem::take(&mut self.inherited_bytes);
         let is_bequeathed = self.bequeathed_until == extent.end && self.filling.is_empty();
         let mut rest = std::mem::take(&mut self.filling).into_iter();
         while std::mem::take(&mut self.owes_an_entry) || rest.len() > 0 {
@@ -156,7 +162,7 @@ impl Fate {
         time: Timestamp,
         number: u64,
     ) -> Result<Option<(Key, Self)>, DiskError> {
-        let stored = disk.get(&layout::feed_inherited(time.0, number))?;
+        let stored = disk.get(&layout::feed_inherited(number / STRETCH, time.0, number))?;
         let damage = |_| DiskError::Damaged("a change of the feed cannot be decoded".into());
         stored
             .map(|it| postcard::from_bytes(&it).map_err(damage))
@@ -204,20 +210,19 @@ impl Store {
     }
 
     pub fn inherit_feed(&mut self, changes: Vec<(Timestamp, Key, Fate)>) -> Option<u64> {
-        let end = self.feed.written?.end;
+        // A change is thus filed in its entry's stretch, or the one before.
+        let end = (self.feed.written)
+            .filter(|_| self.feed.inherited_bytes < STRETCH / 4)?
+            .end;
         for (time, key, fate) in changes {
-            // Each change takes more than one place, so no number comes twice.
-            let (time, number) = (
-                time.min(self.feed.clock),
-                end + self.feed.filling.len() as u64,
+            let (time, number) = (time.min(self.feed.clock), end + self.feed.inherited_bytes);
+            (self.feed.filling).push((self.layout.nameless(&key), Fate::Inherited(time, number)));
+            let (name, change) = (
+                layout::feed_inherited(number / STRETCH, time.0, number),
+                encode(&(key, fate)),
             );
-            self.feed
-                .filling
-                .push((self.layout.nameless(&key), Fate::Inherited(time, number)));
-            self.staging.set(
-                layout::feed_inherited(time.0, number),
-                Some(encode(&(key, fate))),
-            );
+            self.feed.inherited_bytes += (name.len() + change.len()) as u64;
+            self.staging.set(name, Some(change));
         }
         self.feed.owes_an_entry = true;
         self.force_batch();
@@ -258,10 +263,11 @@ impl Store {
             .0
             .saturating_sub(self.feed.retention.as_millis() as u64);
         if self.feed.is_at_v12 {
-            (self.staging).drop_range(
-                layout::feed_inherited(0, 0),
-                layout::feed_inherited(since, 1),
-            );
+            let first = (extent.start / STRETCH).saturating_sub(1);
+            for stretch in first..=extent.end / STRETCH {
+                let from = layout::feed_inherited(if stretch == first { 0 } else { stretch }, 0, 0);
+                (self.staging).drop_range(from, layout::feed_inherited(stretch, since, 1));
+            }
         }
         self.feed.owes_an_entry = true;
         self.force_batch();
@@ -323,6 +329,31 @@ mod tests {
         store.end_feed();
         disk.sync(&mut store, 5);
         assert!(names(&disk).is_empty() && !disk.open().feed.is_recording());
+    }
+
+    #[test]
+    fn a_leavers_changes_count_as_bytes_of_the_list_and_go_with_it_or_by_their_age() {
+        let disk = Memory::default();
+        let mut store = disk.open();
+        (store.feed.is_at_v12, store.feed.retention) = (true, Duration::from_secs(1));
+        store.feed.clock = Timestamp(5);
+        let key = Key::new(Space::Cart, b"ada").unwrap();
+        let change = (Timestamp(5), key, Fate::Expired(vec![0; 1 << 20].into()));
+        let kept_from = |store: &mut Store, place| {
+            store.keep_feed_from(place, Timestamp(1));
+            disk.sync(store, 1);
+            disk.entries().values().map(Bytes::len).sum::<usize>() >> 20
+        };
+        kept_from(&mut store, 0);
+        for _ in 0..70 {
+            store.inherit_feed(vec![change.clone()]).unwrap();
+            disk.sync(&mut store, 1);
+        }
+        let extent = store.feed.extent().unwrap();
+        assert_eq!((extent.end >> 20, kept_from(&mut store, 0)), (70, 70));
+        assert_eq!(kept_from(&mut store, extent.head.0), 38);
+        store.feed.clock = Timestamp(1006);
+        assert_eq!(kept_from(&mut store, 0), 0);
     }
 
     #[test]

@@ -205,8 +205,14 @@ pub fn copy_note(partition: Partition) -> Bytes {
     join(COPY_NOTES, &[&partition.0.to_be_bytes()])
 }
 
-pub fn feed_inherited(time: u64, number: u64) -> Bytes {
-    join(FEED, &[&[0xfe], &time.to_be_bytes(), &number.to_be_bytes()])
+pub fn feed_inherited(stretch: u64, time: u64, number: u64) -> Bytes {
+    join(
+        FEED,
+        &[
+            &[0xfe],
+            [stretch, time, number].map(u64::to_be_bytes).as_flattened(),
+        ],
+    )
 }
 
 pub fn feed_entry(place: u64) -> Bytes {

@@ -125,7 +125,9 @@ impl End {
             if last.expiry().is_none() {
                 return ends.first().map(|_| Self::Emptied);
             }
-            ends.retain(|it| it.0.expiry() == last.expiry());
+            ends.retain(|(epitaph, end)| {
+                matches!(end, Self::Expired(_)) && [None, last.expiry()].contains(&epitaph.expiry())
+            });
         }
         let ends = ends.into_iter().map(|it| it.1);
         ends.reduce(|earlier, later| match (&earlier, &later) {
@@ -138,6 +140,14 @@ impl End {
             _ => later,
         })
     }
+}
+
+/// Release 0.2.0 cannot decode one.
+pub(super) fn without_epitaph(encoded: Bytes) -> Bytes {
+    Row::decode(&encoded).map_or(encoded, |row| {
+        let epitaph = Epitaph::saved_in(&row).unwrap_or_default().saving();
+        row.before(&epitaph).stamped_as_in(&row).encode().into()
+    })
 }
 
 fn shows_a_line(row: &Row) -> bool {

@@ -312,6 +312,18 @@ fn an_expiry_is_told_although_its_sweep_saved_no_epitaph() {
     }
 }
 
+#[test]
+fn an_expiry_that_is_listed_before_an_upgrade_suits_old_nodes_and_is_told_after_it() {
+    let mut owner = Owner::of_a_mug();
+    owner.store.feed.is_at_v12 = false;
+    owner.gets(|it| lapse(it, 11)).gets(|it| sweep(it, 20));
+    let Some(Fate::Expired(last)) = owner.list().pop() else {
+        panic!("no expiry is listed");
+    };
+    assert_eq!(Epitaph::saved_in(&Row::decode(&last).unwrap()), None);
+    assert_eq!(owner.tells(), ["mug expired"]);
+}
+
 mod known_issues {
     use super::*;
 
