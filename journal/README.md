@@ -123,7 +123,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Details that pile up](old-details.md) (withdrawn): a second write removed a line's oldest details, which let a clock choose what is kept.
 - [Listing keys](listing.md): a cursor is a partition and a position, so a scan can go on through any node while the ring changes.
 - [Writes that fit were refused as full](bug-refused-as-full.md): a rival's string and expired lines counted against them.
-- [The change feed](change-feed.md): every copy lists the names that change, and a page reads those carts. Its bugs: [an old end came last](bug-feed-told-an-old-end.md), [changes went with nodes](bug-feed-lost-changes-with-nodes.md), [it caught up too soon](bug-feed-caught-up-too-soon.md).
+- [The change feed](change-feed.md): every copy lists the names that change, and a page reads those carts. Its bugs: [an old end came last](bug-feed-told-an-old-end.md), [changes went with nodes](bug-feed-lost-changes-with-nodes.md), [it caught up too soon](bug-feed-caught-up-too-soon.md), [it guessed how a cart ended](bug-feed-guessed-how-a-cart-ended.md), [reused names ended it](bug-feed-ended-when-names-were-reused.md), [one cart held it up](bug-one-cart-held-up-the-feed.md), [leavers' changes had no limit](bug-leavers-changes-had-no-limit.md).
 - [Scripts, `WATCH`, `RENAME` and transactions on several keys](scripts-and-watch.md): each is built of jobs on one key, which already take turns.
 - [Importing from Redis](import.md): Redis names the keys that change and each is copied again, so no command is ever replayed.
 - [Abandoned commands](abandoned-commands.md) (superseded): a Redis command had to prove that its client was still there before it removed anything.

@@ -33,7 +33,7 @@ While there is a reader, a sweep that finds copies differing saves a lapse befor
 
 ## Cost
 
-A key whose deadline has passed keeps one more run, about ten bytes, in its row and its contexts. With a reader, an expiry is in four entries and not three, and may take a second write.
+A key whose deadline has passed keeps one more run, six bytes, in its row and its contexts. As a plain run it took nine, and the simplest expired key left 43 where 40 are promised, so it has a short form. Beside a removal's date it still takes nine. With a reader, an expiry is in four entries and not three, and may take a second write.
 It needs `V12`. Until then the last end on a page is told, as in 0.2.0, so an owner that returns can still tell an old one last.
 
 ## What is left
@@ -43,4 +43,4 @@ The cure would be a time in every emptied row, which was not tried.
 
 ## Tests
 
-`the_last_word_on_a_key_is_its_true_last_state_and_cause`, which failed before, and the stories beside it.
+`the_last_word_on_a_key_is_its_true_last_state_and_cause`, which failed before and has since passed 60,000 seeds, and the stories beside it.

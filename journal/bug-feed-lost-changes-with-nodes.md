@@ -23,5 +23,6 @@ Counting an unlisted change as a gap: every node that receives a partition has s
 The heir's list counts towards its 2 GiB, but what it files apart is bounded only by the leavers' lists and the three hours. All of it needs `V12`.
 
 **What is left.** A `DEL` that only one owner saved, whose list is then lost, is missed with no 410 if the other two never held the cart (reasoned).
+Two cures were weighed, and neither was built. A 410 whenever no list that is left is complete would follow most lost disks of a large cluster. Keeping deleted names for repair to send needs an index of them on disk.
 
 **Tests.** `a_cursor_outlasts_leaves_in_every_data_center_and_gets_what_only_the_leavers_listed` and `an_owner_that_missed_a_checkout_does_not_stand_for_the_lost_lists_that_had_it`. Both fail on the earlier build.
