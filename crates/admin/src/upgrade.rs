@@ -60,8 +60,10 @@ fn level_to_finish(said: &Outcomes<Release>, without: &str) -> Result<u8, String
     let old = (said.nodes.iter()).filter(|it| it.outcome.newest_level < level);
     let old = Vec::from_iter(old.map(|it| it.node.as_str())).join(", ");
     let silent = said.unreachable.iter().map(String::as_str);
-    let silent = silent.filter(|name| without.split(',').all(|it| it != *name));
-    let silent = Vec::from_iter(silent).join(", ");
+    let is_needed = |name: &&str| without.split(',').all(|it| it != *name);
+    let silent = Vec::from_iter(silent.filter(is_needed)).join(", ");
+    let stuck = (said.nodes.iter()).filter(|it| it.outcome.cannot_store);
+    let stuck = Vec::from_iter(stuck.map(|it| it.node.as_str()).filter(is_needed)).join(", ");
     if !old.is_empty() {
         Err(format!(
             "these members do not have level {level}, so restart them on the new release first: {old}"
@@ -69,6 +71,11 @@ fn level_to_finish(said: &Outcomes<Release>, without: &str) -> Result<u8, String
     } else if !silent.is_empty() {
         Err(format!(
             "these members did not reply, and may be on the old release: {silent}. Bring them back, remove them, or name \
+             them in --without"
+        ))
+    } else if !stuck.is_empty() {
+        Err(format!(
+            "these members have full or failed disks, and may be shut out until they can write: {stuck}. Mend them, or name \
              them in --without"
         ))
     } else if releases().any(|it| it.members.is_none() || it.members != newest.members) {
@@ -80,13 +87,16 @@ fn level_to_finish(said: &Outcomes<Release>, without: &str) -> Result<u8, String
 
 impl Admin {
     pub(crate) async fn release(&self) -> Result<Release, Stopped> {
-        let members = self.handle.with_node(|node, _| {
-            let present = node.members().present();
-            (node.is_founded()).then(|| present.fold(0, |all, (id, _)| all ^ id.0))
+        let asked = self.handle.with_node(|node, _| {
+            let (present, status) = (node.members().present(), node.status());
+            let members = (node.is_founded()).then(|| present.fold(0, |all, (id, _)| all ^ id.0));
+            (members, status.disk_is_full || !status.disk_works)
         });
+        let (members, cannot_store) = asked.await?;
         Ok(Release {
             version: env!("CARGO_PKG_VERSION").into(),
-            members: members.await?,
+            members,
+            cannot_store,
             level: self.handle.level().in_force(),
             newest_level: self.handle.level().newest(),
         })
@@ -107,7 +117,7 @@ mod tests {
     use super::*;
     use crate::api::Outcome;
 
-    /// Each node that replies has a level, a newest level and a mark of its members. They are called a, b and so on.
+    /// Each node that replies has a level, a newest level and a mark of its members. They are called a, b and so on, and c is full.
     fn finish(
         nodes: &[(u8, u8, Option<u64>)],
         silent: &[&str],
@@ -120,6 +130,7 @@ mod tests {
                 level,
                 newest_level,
                 members,
+                cannot_store: name == 'c',
             },
         };
         let said = Outcomes {
@@ -142,6 +153,12 @@ mod tests {
                 .unwrap_err()
                 .contains(": x.")
         );
+    }
+
+    #[test]
+    fn a_member_whose_disk_is_full_is_not_shut_out_unasked() {
+        assert!(finish(&[NEW; 3], &[], "").unwrap_err().contains(": c."));
+        assert_eq!(finish(&[NEW; 3], &[], "c"), Ok(2));
     }
 
     /// A node on an empty disk may know of no member but itself, and its messages would raise all the others.

@@ -19,6 +19,7 @@ const LAST_BACKOFF: Duration = Duration::from_secs(2);
 const FORGIVEN_AFTER: Duration = Duration::from_secs(30);
 const SLOW_COMMIT: Duration = Duration::from_millis(25);
 const RESERVE_INTERVAL: Duration = Duration::from_secs(1);
+const RECLAIM_INTERVAL: Duration = Duration::from_secs(10);
 const SCRUB_STEP_BYTES: u64 = 256 << 10;
 /// A node that has just started has better things to do.
 const FIRST_SCRUB_AFTER: Duration = Duration::from_secs(5);
@@ -201,9 +202,19 @@ impl Worker {
     fn erase(&self, stop: &blocking::Receiver<()>) {
         let interval = self.storage.options().erasing_interval();
         let mut pause = interval.min(FIRST_ERASING_AFTER);
-        while rest(stop, pause) {
-            pause = interval;
-            if self.storage.erase().is_err() {
+        loop {
+            let step = pause.min(RECLAIM_INTERVAL);
+            if !rest(stop, step) {
+                return;
+            }
+            pause -= step;
+            let outcome = if pause.is_zero() {
+                pause = interval;
+                self.storage.erase()
+            } else {
+                self.storage.reclaim()
+            };
+            if outcome.is_err() {
                 _ = self.reports.send(Report::UpkeepFailed);
                 pause = interval.min(FIRST_ERASING_AFTER);
             }

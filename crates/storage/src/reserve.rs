@@ -27,6 +27,7 @@ pub struct Reserve {
     /// Its length is zero, so that no copy of the directory has more.
     file: PathBuf,
     is_full: AtomicBool,
+    fits_a_compaction: AtomicBool,
 }
 
 impl Reserve {
@@ -34,11 +35,17 @@ impl Reserve {
         Self {
             file: root.join("reserve"),
             is_full: false.into(),
+            fits_a_compaction: false.into(),
         }
     }
 
     pub fn is_full(&self) -> bool {
         self.is_full.load(Relaxed)
+    }
+
+    /// Whether the disk is full, and yet has room to be compacted.
+    pub fn can_gain_by_compacting(&self) -> bool {
+        self.is_full() && self.fits_a_compaction.load(Relaxed)
     }
 
     pub fn spend(&self) -> io::Result<()> {
@@ -58,16 +65,18 @@ impl Reserve {
         let mut room = measure()?;
 
         // It takes more room to stop being full, or each compaction would change that twice.
-        let mut needed = wanted / 2 * if self.is_full() { 4 } else { 3 };
+        let needed = wanted / 2 * if self.is_full() { 4 } else { 3 };
         // A compaction that does not fit takes the log's room as it fails, and commits end up waiting for it in vain.
         let for_compaction = table_bytes.min(MOST_FOR_TABLES);
+        let mut still_to_take = 0;
         if room < needed + for_compaction {
             // One that is under way has some of its room already. It may begin or end while that is measured.
             let taken = tables.passing_bytes();
             room = measure()?;
-            needed += for_compaction.saturating_sub(taken.max(tables.passing_bytes()));
+            still_to_take = for_compaction.saturating_sub(taken.max(tables.passing_bytes()));
         }
-        let is_full = room < needed;
+        (self.fits_a_compaction).store(room >= wanted + still_to_take, Relaxed);
+        let is_full = room < needed + still_to_take;
         match (self.is_full.swap(is_full, Relaxed), is_full) {
             (false, true) => tracing::error!(
                 "the disk is full, so this node stores no writes: free {} MiB, or add nodes",

@@ -2,11 +2,12 @@
 
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cartwheel_disk::{Batch, Disk, DiskError, FinishedRead, Read, Target, TryError, Visitor};
+use cartwheel_disk::{Batch, Disk, DiskError, Edit, FinishedRead, Read, Target, TryError, Visitor};
 use parking_lot::{Mutex, RwLock};
 
 use crate::cut::Cut;
@@ -43,6 +44,9 @@ struct Open {
     engine: Engine,
     scrub: Mutex<Scrub>,
     error: OnceLock<DiskError>,
+    /// Since the last [`Storage::reclaim`] that found the disk full.
+    has_deleted: AtomicBool,
+    is_reclaiming: AtomicBool,
 }
 
 /// What a closed engine leaves for the next, however many attempts it takes to open that one.
@@ -104,7 +108,13 @@ impl Storage {
 
     /// Writes a batch, atomically, and returns once it is synced. Keys must not be empty.
     pub fn commit(&self, batch: &Batch) -> Result<(), DiskError> {
-        self.guarded(|open| open.engine.commit(batch))
+        self.guarded(|open| {
+            open.engine.commit(batch)?;
+            if (batch.edits.iter()).any(|it| !matches!(it, Edit::Put { .. })) {
+                open.has_deleted.store(true, Relaxed);
+            }
+            Ok(())
+        })
     }
 
     /// Makes a read that the node could not. This may wait for the device.
@@ -173,6 +183,8 @@ impl Storage {
             engine,
             scrub: Mutex::default(),
             error: OnceLock::new(),
+            has_deleted: false.into(),
+            is_reclaiming: false.into(),
         });
         Ok(())
     }
@@ -206,6 +218,22 @@ impl Storage {
     /// Brings [`Disk::is_full`] up to date, and the room that is kept back. Call it about once a second.
     pub fn tend_reserve(&self) {
         _ = self.guarded(|open| Ok(self.tend_reserve_of(&open.engine)));
+    }
+
+    /// While the disk is full, gives back the room of what has been deleted. A few large rows would start no compaction.
+    /// Call it every few seconds.
+    pub fn reclaim(&self) -> Result<(), DiskError> {
+        let is_wanted = self.0.reserve.can_gain_by_compacting();
+        self.guarded(|open| {
+            if is_wanted && open.has_deleted.swap(false, Relaxed) {
+                open.engine.erase()?;
+            }
+            // RocksDB looks at the age of its tables only when something changes.
+            if open.is_reclaiming.swap(is_wanted, Relaxed) || is_wanted {
+                open.engine.tables().hurry_compaction(is_wanted)?;
+            }
+            Ok(())
+        })
     }
 
     fn tend_reserve_of(&self, engine: &Engine) -> std::io::Result<()> {

@@ -157,6 +157,16 @@ impl Tables {
         bytes.saturating_sub(self.bytes())
     }
 
+    /// Has every table compacted down to the oldest level now, or else only once it is old.
+    pub fn hurry_compaction(&self, hurries: bool) -> Result<(), DiskError> {
+        let age = if hurries {
+            1
+        } else {
+            seconds_until_old(&self.options)
+        };
+        (self.db.set_options(&[("ttl", &age.to_string())])).map_err(classify)
+    }
+
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         self.get_with(&self.waiting, key).map_err(classify)
     }
@@ -386,7 +396,7 @@ fn tuning(options: &Options, cache: &Cache) -> Result<rocksdb::Options, DiskErro
     // Handed-off hints leave runs of tombstones that every later scan would have to step over.
     tuning.add_compact_on_deletion_collector_factory(16_384, 8_192, 0.0);
     // A table this old is compacted level by level, until it has met every older value of its keys.
-    tuning.set_ttl((options.erase_within.as_secs() / 2).max(1));
+    tuning.set_ttl(seconds_until_old(options));
     // Written out as they go, tables do not hold up the log's syncs with one big one at their end.
     tuning.set_bytes_per_sync(1 << 20);
 
@@ -420,6 +430,10 @@ fn table_format(cache: &Cache) -> BlockBasedOptions {
     format.set_pin_l0_filter_and_index_blocks_in_cache(true);
     format.set_block_cache(cache);
     format
+}
+
+fn seconds_until_old(options: &Options) -> u64 {
+    (options.erase_within.as_secs() / 2).max(1)
 }
 
 /// One thread to flush and one to compact, for the whole process. They inherit their niceness.

@@ -13,4 +13,7 @@ pub struct Release {
     pub newest_level: u8,
     /// Equal on nodes that know the same members. Null until the node knows that its member list is the real cluster's.
     pub members: Option<u64>,
+    /// Its disk is full or has failed, so it may be unable to note a new level.
+    #[serde(default)]
+    pub cannot_store: bool,
 }

@@ -2,9 +2,10 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::{env, fs};
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
 
-use cartwheel_disk::{Disk, DiskError};
+use cartwheel_disk::{Batch, Disk, DiskError, Edit};
 use cartwheel_storage::{OpenError, Options, Storage};
 
 use crate::fixture::*;
@@ -177,4 +178,32 @@ fn it_is_full_once_a_compaction_would_not_fit() {
     fill(&disk, 3 << 20);
     storage.tend_reserve();
     assert!(storage.is_full());
+}
+
+#[test]
+fn it_has_room_again_once_a_few_large_rows_are_deleted() {
+    let Some(disk) = small_disk("full::it_has_room_again_once_a_few_large_rows_are_deleted") else {
+        return;
+    };
+    let storage = open_with_buffer(&disk.join("node"), 64 << 10);
+    let commit = |edit| storage.commit(&Batch { edits: vec![edit] }).unwrap();
+    let mut count = 0;
+    while !storage.is_full() {
+        let value = (0..30_000).map(|_| rand::random::<u8>()).collect();
+        commit(Edit::Put {
+            key: key(count),
+            value,
+        });
+        storage.tend_reserve();
+        count += 1;
+    }
+    (1..count).for_each(|it| commit(Edit::Delete { key: key(it) }));
+    let began = Instant::now();
+    while storage.is_full() {
+        assert!(began.elapsed() < Duration::from_secs(120), "it stays full");
+        thread::sleep(Duration::from_millis(100));
+        storage.reclaim().unwrap();
+        storage.tend_reserve();
+    }
+    assert_eq!(everything(&storage).unwrap().len(), 1);
 }
