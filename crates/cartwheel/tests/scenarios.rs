@@ -94,6 +94,14 @@ mod known_issues {
             let misses = error.to_string();
             let is_only_bytes = misses.starts_with("Background bytes") && !misses.contains("; ");
             assert!(is_only_bytes, "{error:?}");
+            let ratio = misses
+                .rsplit("= ")
+                .next()
+                .and_then(|it| it.split(',').next());
+            assert!(
+                ratio.unwrap().parse::<f64>().unwrap() < 5.0,
+                "it has got worse: {misses}"
+            );
             panic!("the rejoin sent too much: {misses}");
         }
     }

@@ -75,6 +75,14 @@ impl Deadline {
         lifetimes.map(|(_, lifetime)| lifetime.until).max()
     }
 
+    /// Whether a cart's deadlines were all surely given before another clock showed this `time`.
+    pub fn was_given_before(shown: &Row, time: Timestamp) -> bool {
+        Lifetime::all_dated_in(shown).all(|(_, it)| {
+            it.given
+                .is_some_and(|given| later(given, super::readings::SKEW) < time)
+        })
+    }
+
     /// The deadline that is `lifetime` after the read which gave these clocks.
     pub fn after(lifetime: Duration, clocks: Option<Clocks>) -> Self {
         let clocks = clocks.filter(|clocks| clocks.agree);

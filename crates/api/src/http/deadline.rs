@@ -207,7 +207,9 @@ pub(super) async fn write_and_renew(
                 let found = &after.0;
                 if !(is_repeat || is_keyed && is_outdone(&saved.delta, &found.decoded)) {
                     beside.unwrap_or(after)
-                } else if may_repeat(found, &seen, lifetime) {
+                } else if may_repeat(found, &seen, lifetime)
+                    || follows_the_deadline(&saved.delta, &found.decoded)
+                {
                     after
                 } else {
                     return Ok(DeadlineReceipt {
@@ -261,6 +263,22 @@ fn is_outdone(delta: &Row, row: &Row) -> bool {
     let lines = lines_of(delta);
     row.aliased_spans().any(|it| lines.has_seen(it))
         || !lines.is_empty() && row.key_type().is_some() && !meets(&lines, &lines_of(row))
+}
+
+/// Whether every attempt at a write came after its cart was given its deadline, so that none of them has replaced that.
+fn follows_the_deadline(delta: &Row, row: &Row) -> bool {
+    let own = lines_of(delta);
+    let twins = (row.aliases()).filter(|alias| alias.iter().any(|it| own.has_seen(*it)));
+    let attempts = own.merge(&Row::killing(twins.flatten().copied()));
+    let stamps = row.live_stamps().filter(|it| attempts.has_seen(it.1));
+    let first = stamps.map(|(.., stamp)| stamp.map(|it| it.made)).min();
+    // Units of a busy line come to share the latest of their stamps.
+    let shared = row
+        .live_stamps()
+        .filter(|it| Some(it.2.map(|it| it.made)) == first);
+    attempts.without(&lines_of(row)).is_empty()
+        && attempts.covers(&Row::killing(shared.map(|it| it.1)))
+        && (first.flatten()).is_some_and(|made| Deadline::was_given_before(row, made))
 }
 
 /// The dots that make a cart exist, as dead.

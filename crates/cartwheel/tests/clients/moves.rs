@@ -219,14 +219,16 @@ fn a_retry_saves_the_deadline_that_its_first_attempt_did_not_and_its_token_has_t
     let cluster = three_nodes()?;
     let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
     redis.pipeline(&["HSET old hat 1", "EXPIRE old 1000"])?;
-    for key in ["new", "old"] {
+    redis.pipeline(&["HSET long hat 1", "EXPIRE long 900000"])?;
+    std::thread::sleep(Duration::from_secs(1));
+    for key in ["new", "old", "long"] {
         let mut body = json!({"changes": [{"op": "add", "item": "mug", "quantity": 1}]});
         let of_the_add = post_keyed(http, key, &body)?["token"].take();
         assert_eq!(post_keyed(http, key, &body)?["token"], of_the_add);
         body["expires_in"] = json!(5000);
         assert_ne!(post_keyed(http, key, &body)?["token"], of_the_add);
         let left: i64 = redis.say(&format!("TTL {key}"))?[1..].parse()?;
-        assert!(left > 4000, "{key} has {left} s");
+        assert!((4000..=5000).contains(&left), "{key} has {left} s");
     }
     Ok(())
 }

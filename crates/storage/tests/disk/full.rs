@@ -186,18 +186,14 @@ fn it_has_room_again_once_a_few_large_rows_are_deleted() {
         return;
     };
     let storage = open_with_buffer(&disk.join("node"), 64 << 10);
-    let commit = |edit| storage.commit(&Batch { edits: vec![edit] }).unwrap();
-    let mut count = 0;
-    while !storage.is_full() {
-        let value = (0..30_000).map(|_| rand::random::<u8>()).collect();
-        commit(Edit::Put {
-            key: key(count),
-            value,
-        });
-        storage.tend_reserve();
-        count += 1;
-    }
-    (1..count).for_each(|it| commit(Edit::Delete { key: key(it) }));
+    let noise = || (0..30_000).map(|_| rand::random::<u8>()).collect();
+    let entries = Vec::from_iter((0..150).map(|n| (key(n), noise())));
+    storage.import(&entries).unwrap();
+    fs::write(disk.join("ballast"), vec![1; 3 << 19]).unwrap();
+    storage.tend_reserve();
+    assert!(storage.is_full());
+    let edits = Vec::from_iter((1..150).map(|n| Edit::Delete { key: key(n) }));
+    storage.commit(&Batch { edits }).unwrap();
     let began = Instant::now();
     while storage.is_full() {
         assert!(began.elapsed() < Duration::from_secs(120), "it stays full");

@@ -57,6 +57,10 @@ fn parked(cluster: &Cluster, host: Host) -> usize {
 
 #[test]
 fn a_coordinator_whose_reads_hang_goes_on_with_the_other_owners() {
+    go_on_beside_own_hung_reads(millis(78));
+}
+
+fn go_on_beside_own_hung_reads(write_limit: Duration) {
     let mut cluster = uncached(1, 0);
     let keys = filled_carts(&mut cluster, 20);
     cluster.hang_reads(0);
@@ -69,11 +73,11 @@ fn a_coordinator_whose_reads_hang_goes_on_with_the_other_owners() {
         let (write_limit, read_limit) = if number < 3 {
             (seconds(2), seconds(1))
         } else {
-            (millis(78), millis(30))
+            (write_limit, millis(30))
         };
         assert!(
             write < write_limit && read < read_limit,
-            "{number}: {write:?} and {read:?}"
+            "late: {write:?} and {read:?} for {number}"
         );
     }
     assert!(parked(&cluster, 0) > 0);
@@ -82,6 +86,10 @@ fn a_coordinator_whose_reads_hang_goes_on_with_the_other_owners() {
 
 #[test]
 fn an_owner_whose_reads_hang_tells_coordinators_not_to_wait_for_it() {
+    write_beside_an_owners_hung_reads(millis(65));
+}
+
+fn write_beside_an_owners_hung_reads(limit: Duration) {
     let mut cluster = uncached(3, 0);
     let key = filled_carts(&mut cluster, 100).remove(0);
     let sick = cluster.owners(&key)[0];
@@ -93,7 +101,7 @@ fn an_owner_whose_reads_hang_tells_coordinators_not_to_wait_for_it() {
         cluster.save(via, &key, add("pen", 1))
     });
     // Two round trips of 12 ms to the next home, and one of 28 from there.
-    assert!(write < millis(65), "{write:?}");
+    assert!(write < limit, "late: {write:?}");
     cluster.finish();
 }
 
@@ -367,6 +375,10 @@ fn a_burst_of_reads_does_not_wait_for_another_owners_hung_disk() {
 
 #[test]
 fn reads_ask_no_disk_twice_when_all_are_slow() {
+    read_from_slow_disks(3 * 250);
+}
+
+fn read_from_slow_disks(most_questions: usize) {
     let mut cluster = uncached(2, 0);
     let mut keys = filled_carts(&mut cluster, 600);
     keys.retain(|key| !cluster.owners(key).contains(&0));
@@ -381,5 +393,27 @@ fn reads_ask_no_disk_twice_when_all_are_slow() {
         cluster.submit(0, key, Request::Read(read))
     }));
     reads.into_iter().for_each(|read| _ = cluster.wait(read));
-    assert!(asked.get() <= 3 * 250, "{} questions", asked.get());
+    assert!(asked.get() <= most_questions, "{} questions", asked.get());
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "late: "]
+    fn a_coordinator_whose_reads_hang_saves_writes_in_60_ms() {
+        go_on_beside_own_hung_reads(millis(60));
+    }
+
+    #[test]
+    #[should_panic = "late: "]
+    fn an_owner_whose_reads_hang_leaves_a_write_within_40_ms() {
+        write_beside_an_owners_hung_reads(millis(40));
+    }
+
+    #[test]
+    #[should_panic = "questions"]
+    fn reads_do_not_go_to_three_disks_when_all_are_slow() {
+        read_from_slow_disks(3 * 250 - 1);
+    }
 }

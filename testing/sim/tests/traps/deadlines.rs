@@ -1,5 +1,7 @@
 //! With W healthy nodes in reach a write is answered in two seconds. With W slow ones it is answered in the end.
 
+use std::time::Duration;
+
 use cartwheel_checker::{Change, OperationId, Read, Request, Write};
 use cartwheel_protocol::Traffic;
 use cartwheel_ring::Key;
@@ -99,13 +101,17 @@ fn the_last_two_working_disks_of_a_hundred_and_fifty_are_found_in_time() {
 
 #[test]
 fn issuers_that_answer_all_else_are_passed_over_in_time() {
+    pass_over_issuers_that_answer_all_else(millis(1500));
+}
+
+fn pass_over_issuers_that_answer_all_else(limit: Duration) {
     let key = cart("k");
     let (mut cluster, _) = nine(&key);
     cluster.hold(|item| item.grants_dots());
     let coordinator = cluster.strangers(&key)[0];
     let writes = Vec::from_iter((0..40).map(|_| cluster.begin(coordinator, &key, add("mug", 1))));
     // Their replies to these keep the owners from seeming silent. A quarter of the two seconds must be left for storing.
-    for _ in 0..300 {
+    for _ in 0..limit.as_millis() / 5 {
         cluster.submit(
             coordinator,
             &key,
@@ -119,7 +125,8 @@ fn issuers_that_answer_all_else_are_passed_over_in_time() {
     assert!(
         writes
             .into_iter()
-            .all(|write| cluster.says(write) == "saved")
+            .all(|write| cluster.says(write) == "saved"),
+        "a write is late"
     );
     cluster.finish();
 }
@@ -757,4 +764,14 @@ fn an_add_that_is_amended_among_hung_disks_does_not_search_for_fallbacks_twice()
     assert!(cluster.now() - began <= seconds(2), "it took over 2 s");
     assert_eq!(cluster.says(write), "saved (degraded)");
     cluster.finish();
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "a write is late"]
+    fn issuers_that_answer_all_else_are_passed_over_within_800_ms() {
+        pass_over_issuers_that_answer_all_else(millis(800));
+    }
 }

@@ -1,5 +1,7 @@
 //! A deleted key is kept without its name, and still ends whatever it deleted.
 
+use std::time::Duration;
+
 use cartwheel_checker::{Change, Write};
 use cartwheel_sim::{add, cart, expire, millis, object, put, remove, seconds};
 
@@ -8,6 +10,10 @@ use crate::three;
 
 #[test]
 fn a_deleted_or_expired_cart_leaves_at_most_forty_bytes_and_no_name() {
+    leave_forty_bytes(seconds(60));
+}
+
+fn leave_forty_bytes(after: Duration) {
     let (mut cluster, hosts @ [a, ..]) = three();
     let (cleared, expired) = (cart("a cart that is cleared"), cart("a cart that expires"));
     for (key, item) in [&cleared, &expired]
@@ -29,7 +35,7 @@ fn a_deleted_or_expired_cart_leaves_at_most_forty_bytes_and_no_name() {
     cluster.save(a, &expired, expire(read, Some(millis(100))));
     cluster.finish();
     // Until the log of changed keys has been trimmed.
-    cluster.run_for(seconds(60));
+    cluster.run_for(after);
 
     for (host, key) in hosts
         .into_iter()
@@ -106,4 +112,14 @@ fn a_cart_that_is_emptied_again_and_again_leaves_at_most_forty_bytes() {
     });
     assert!((1..=40).contains(&first), "{first}");
     assert!(third <= 40, "the cart has left over 40 bytes: {third}");
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "has left"]
+    fn a_deleted_cart_leaves_forty_bytes_once_the_cluster_has_settled() {
+        leave_forty_bytes(Duration::ZERO);
+    }
 }

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Duration;
 
 use cartwheel_checker::{Read, Request, Write};
 use cartwheel_protocol::{List, Place, Reads};
@@ -422,7 +423,7 @@ fn a_spare_copy_for_a_dead_owner_makes_no_holder() {
     for _ in 0..10 {
         assert_eq!(answer_to(&mut cluster, a, &key, add("mug", 1)), "saved");
     }
-    cluster.run_for(seconds(2));
+    cluster.run_for(seconds(1));
     assert!(cluster.holders(&key).len() > 2);
     assert_eq!(held_partitions(&cluster), 0);
     cluster.finish();
@@ -746,6 +747,10 @@ fn an_owner_that_is_heard_from_again_is_in_reach_before_it_has_replied() {
 /// One owner's links are so full that its peers are silent, as in a cut.
 #[test]
 fn a_strict_read_waits_for_owners_behind_a_link_that_is_narrow_and_full() {
+    assert_ne!(read_plainly_too_behind_a_full_link(), "nothing");
+}
+
+fn read_plainly_too_behind_a_full_link() -> String {
     let key = cart("k");
     let (mut cluster, [a, b, _]) = three();
     cluster.run_for(seconds(10));
@@ -769,7 +774,7 @@ fn a_strict_read_waits_for_owners_behind_a_link_that_is_narrow_and_full() {
     let plain = cluster.submit(a, &key, Request::Read(plainly(2)));
     assert_eq!(read_strictly(&mut cluster, a, &key, 2), "1 mug");
     cluster.wait(plain);
-    assert_ne!(cluster.says(plain), "nothing");
+    cluster.says(plain)
 }
 
 /// Twenty pairs of nodes are each cut off from the rest, and each pair saves a line.
@@ -959,6 +964,10 @@ fn a_member_that_confirms_no_announcement_is_sent_few() {
 /// `DEL` and `HDEL` begin with such a read, and a stock client that times out sends its whole pipeline again, adds and all.
 #[test]
 fn only_the_first_read_waits_for_dead_owners_to_fall_silent() {
+    read_beside_dead_owners(millis(1800));
+}
+
+fn read_beside_dead_owners(first_limit: Duration) {
     let key = cart("k");
     let (mut cluster, [a, b, c]) = nine(&key);
     cluster.save(a, &key, add("mug", 1));
@@ -969,8 +978,24 @@ fn only_the_first_read_waits_for_dead_owners_to_fall_silent() {
         let began = cluster.now();
         assert_eq!(cluster.shows(a, &key), "1 mug (degraded)");
         let took = cluster.now() - began;
-        let limit = millis(if number == 0 { 1800 } else { 50 });
+        let limit = if number == 0 { first_limit } else { millis(50) };
         assert!(took < limit, "a read took {took:?}");
         cluster.run_for(millis(300));
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "a read took"]
+    fn the_first_read_waits_under_a_second_for_dead_owners() {
+        read_beside_dead_owners(seconds(1));
+    }
+
+    #[test]
+    #[should_panic = "nothing (degraded)"]
+    fn a_plain_read_waits_for_owners_behind_a_link_that_is_narrow_and_full() {
+        assert_eq!(read_plainly_too_behind_a_full_link(), "1 mug");
     }
 }

@@ -1,5 +1,7 @@
 //! An owner answers reads alone under a lease, and must never miss a write that a quorum would have shown.
 
+use std::time::Duration;
+
 use cartwheel_checker::{Read, Request, Write};
 use cartwheel_protocol::Reads;
 use cartwheel_ring::Key;
@@ -254,14 +256,18 @@ fn a_grant_that_arrives_late_is_good_only_for_a_term_from_when_it_was_asked_for(
 
 #[test]
 fn a_dead_holder_delays_writes_once_and_the_others_go_on_reading_locally() {
+    write_beside_a_dead_holder(millis(1120));
+}
+
+fn write_beside_a_dead_holder(first_limit: Duration) {
     let key = cart("k");
     let mut cluster = three_leased(&key);
     cluster.crash(C);
-    for limit in [millis(1120), millis(50)] {
+    for limit in [first_limit, millis(50)] {
         let began = cluster.now();
         let write = cluster.save(A, &key, add("mug", 1));
         assert_eq!(cluster.says(write), "saved");
-        assert!(cluster.now() - began < limit);
+        assert!(cluster.now() - began < limit, "the write is late");
         let_the_panel_be_asked(&mut cluster, &key);
         assert!(reads_locally(&mut cluster, A, &key) && reads_locally(&mut cluster, B, &key));
         cluster.run_for(millis(200));
@@ -319,4 +325,14 @@ fn a_node_that_serves_no_reads_gives_up_its_leases_and_writes_stop_waiting_for_i
     cluster.save(A, &key, add("mug", 1));
     assert!(cluster.now() - began < millis(50));
     cluster.finish();
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "the write is late"]
+    fn a_dead_holder_delays_a_write_by_under_700_ms() {
+        write_beside_a_dead_holder(millis(700));
+    }
 }

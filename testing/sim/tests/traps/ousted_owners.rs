@@ -109,7 +109,15 @@ fn a_member_that_is_cut_off_with_two_replaced_owners_gives_no_stale_strict_read(
 /// The read has their votes, and waits for the rest of the cluster to back them. The heal brings both that and the news.
 #[test]
 fn a_read_that_is_under_way_at_a_heal_does_not_keep_the_votes_of_replaced_owners() {
-    (0..10).for_each(read_replaced_owners_across_a_heal);
+    std::thread::scope(|threads| {
+        for first in 0..4 {
+            threads.spawn(move || {
+                (first..200)
+                    .step_by(4)
+                    .for_each(read_replaced_owners_across_a_heal)
+            });
+        }
+    });
 }
 
 fn read_replaced_owners_across_a_heal(seed: u64) {

@@ -292,7 +292,7 @@ fn a_reverted_node_with_nobody_in_reach_saves_a_write_and_ends_none() {
         ..add("tv", 1)
     };
     assert!(answer_to(&mut cluster, A, &key, tv).starts_with("saved"));
-    assert!(cluster.now() - began < SILENCE);
+    assert!(cluster.now() - began < millis(500));
     assert_nothing_is_lost(&mut cluster, &key, "saved");
 }
 
@@ -543,7 +543,7 @@ fn assert_saves_promptly(cluster: &mut Cluster, with_quantity_within: Duration) 
     cluster.wait(with_quantity);
     assert!(cluster.says(with_quantity).starts_with("saved"));
     let took = cluster.now() - began;
-    assert!(took < with_quantity_within, "{took:?}");
+    assert!(took < with_quantity_within, "the add took {took:?}");
 }
 
 fn add_alone(item: &str) -> Write {
@@ -853,6 +853,10 @@ fn a_reverted_node_is_found_out_by_a_witness_that_has_restarted() {
 /// Its vote is as stale for another coordinator, which has heard nothing of the lost past.
 #[test]
 fn a_reverted_node_that_waits_for_a_slow_witness_gives_no_vote_and_saves_writes() {
+    add_beside_a_slow_witness(seconds(2));
+}
+
+fn add_beside_a_slow_witness(limit: Duration) {
     let key = cart("k");
     let mut cluster = revert_with_one_witness(&key, |cluster| {
         let link = SlowLink {
@@ -863,7 +867,7 @@ fn a_reverted_node_that_waits_for_a_slow_witness_gives_no_vote_and_saves_writes(
         // A message that was still on its way would give the revert away.
         cluster.run_for(millis(50));
     });
-    assert_saves_promptly(&mut cluster, seconds(2));
+    assert_saves_promptly(&mut cluster, limit);
     let shown = read_strictly(&mut cluster, C, &key, 2);
     assert_ne!(shown, "1 pen", "a strict read showed a removed item");
 }
@@ -1055,4 +1059,14 @@ fn a_reverted_node_gives_no_vote_before_a_slow_witness_can_be_heard() {
     cluster.save(A, &cart("other"), add_two_items());
     let shown = read_strictly(&mut cluster, C, &key, 2);
     assert_ne!(shown, "1 pen", "a strict read showed a removed item");
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "the add took"]
+    fn a_reverted_node_that_waits_for_a_slow_witness_answers_an_add_within_700_ms() {
+        add_beside_a_slow_witness(millis(700));
+    }
 }
