@@ -143,6 +143,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ## Testing
 
+- [Old demands stand beside the looser bounds](restored-demands.md): as expected failures.
 - [Tests that ask for less since the fixes of level 12](looser-tests-at-level-12.md).
 - [The simulator](simulation.md): the production protocol runs from a seed under two checkers, and planted bugs prove that the checks can fail.
 - [Simulating slowness](simulating-slowness.md): links, disks and processors got rates and queues, after a million clean runs had missed three real bugs.
@@ -172,6 +173,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ## Speed and scale
 
+- [What the fixes of level 12 cost](cost-of-level-12.md): about 4% more CPU, which at the target's rate is seconds of queue.
 - [Letting work gather](gathering.md): a busy node waits a millisecond or two, so that packets and fsyncs are shared.
 - [From the baseline to version 0.1](baseline.md): fewer loop turns and fsyncs gained about 40%, and cheaper decoding gained nothing.
 - [600 nodes](fleet.md): pings and fallback searches multiplied into storms, and mirrored placement cut the packets.
@@ -373,6 +375,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Hangs, crashes and refusals
 
+- [`upgrade finish` shut out a node whose disk was full](bug-finish-shuts-out-a-full-node.md) (fixed): nobody asked whether it could write.
+- [Full disks stayed full after nodes were added](bug-full-disk-keeps-handed-over-rows.md) (fixed): a few large deletions started no compaction.
 - [An expired cart could not be read while its writes were degraded](bug-degraded-expiry-fails-reads.md) (fixed).
 - [A full node lost every vote for one missed write](bug-full-node-loses-every-vote.md) (fixed).
 - [Adding nodes never relieved full disks](bug-full-disks-stop-a-join.md) (fixed).

@@ -10,6 +10,8 @@
 
 **Fix.** Before a keyed write shortens a deadline, or gives one, it reads the cart with its own token. If its lines have twins there, or have ended beside other lines, it is a repeat. Asking the replicas instead would have needed new messages, and missed `w=1`.
 
+**What failed.** Two attempts at once each took the other for the first, so neither shortened the deadline: 8 of 8, in independent testing by a model, of this fix. A repeat now also replaces a deadline that was surely given before every attempt. In doubt the longer one stays.
+
 **Cost.** One more read for a keyed add with `expires_in` on a cart that has lines and no deadline, or a later one. One whose line is replaced at that moment only lengthens.
 
 **Test.** `a_retry_through_an_owner_that_missed_the_first_attempt_changes_no_deadline`, seen to fail without the fix.
