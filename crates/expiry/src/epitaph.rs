@@ -105,7 +105,8 @@ fn took_lines_that_are_gone(spell: &Spell, end: Timestamp, row: &Row) -> bool {
     let earlier = lapses().filter(|it| it.time < end).map(|it| it.hidden);
     let earlier = union(earlier.chain(spell.lifetimes().map(|it| it.hidden.clone())));
     let taken = union(lapses().filter(|it| it.time == end).map(|it| it.hidden)).without(&earlier);
-    taken.spans().any(|it| row.is_dead(it.first())) && !spell.lifetimes().any(|it| it.is_void(row))
+    taken.spans().any(|it| row.is_dead(it.first()))
+        && !(spell.dots().zip(spell.lifetimes())).any(|(dots, it)| it.is_void(dots, row))
 }
 
 /// The last deadline that has passed, as a lapse or a later line shows, and has left a line.

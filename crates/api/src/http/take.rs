@@ -1,4 +1,4 @@
-//! `/v1/carts/KEY/take`: a checkout. It reads the cart, and in [its turn](node::InTurn) removes what it read and records that as a [`Taking`].
+//! `/v1/carts/KEY/take`: a checkout. It reads the cart, and in [its turn](node::InTurn) removes what it read and records that as a [`Taking`](cartwheel_expiry::Taking).
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
