@@ -262,10 +262,10 @@ impl Admin {
             }
             Order::Votes => to_raw_value(&self.handle.with_node(|node, _| Votes::of(node)).await?),
             Order::Duties => {
-                let hangs = self.disk_hangs();
+                let is_failing = self.disk_hangs() || self.disk_has_no_room().await;
                 let duties = self
                     .handle
-                    .with_node(move |node, _| Duties::of(node, hangs));
+                    .with_node(move |node, _| Duties::of(node, is_failing));
                 to_raw_value(&duties.await?)
             }
             Order::Release => to_raw_value(&self.release().await?),

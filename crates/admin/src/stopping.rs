@@ -25,6 +25,9 @@ use crate::{Admin, off_thread};
 /// However many are asking, the members are called no more often than this. The health route needs no token.
 const REST: Duration = Duration::from_secs(1);
 
+/// A full disk keeps more room than this, unless another program takes it.
+const LEAST_ROOM_BYTES: u64 = 1 << 20;
+
 /// What one member contributes. The partitions are in order.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Duties {
@@ -47,15 +50,15 @@ pub(crate) struct Duties {
 }
 
 impl Duties {
-    /// A disk that hangs is relied on no more than one that has failed.
-    pub fn of(node: &Node, disk_hangs: bool) -> Self {
+    /// A disk that hangs, or has no room left at all, is relied on no more than one that has failed.
+    pub fn of(node: &Node, disk_is_failing: bool) -> Self {
         let status = node.status();
-        let votes = || node.voting_partitions().filter(|_| !disk_hangs);
-        let in_care = node.partitions_in_care().filter(|_| !disk_hangs);
+        let votes = || node.voting_partitions().filter(|_| !disk_is_failing);
+        let in_care = node.partitions_in_care().filter(|_| !disk_is_failing);
         let covers = votes().filter(|it| node.is_cover(*it));
         Self {
             members_digest: node.members().digest(),
-            stores: status.disk_works && !status.disk_is_full && !disk_hangs,
+            stores: status.disk_works && !status.disk_is_full && !disk_is_failing,
             quorums: node.quorums(),
             misses: (status.members.iter().filter(|it| !it.reachable))
                 .map(|it| it.member.id())
@@ -123,6 +126,13 @@ pub(crate) async fn stoppable(
 }
 
 impl Admin {
+    /// Its next commit may then fail.
+    pub(crate) async fn disk_has_no_room(&self) -> bool {
+        let dir = self.data_dir.clone();
+        let disk = off_thread(move || rustix::fs::statvfs(dir)).await;
+        matches!(disk, Ok(Ok(it)) if it.f_bavail * it.f_frsize < LEAST_ROOM_BYTES)
+    }
+
     async fn can_stop(self: &Arc<Self>, names: String) -> Result<CanStop, Problem> {
         let roll = self.call_roll::<Duties>(Order::Duties).await?;
         let shape = self.shape(&self.datacenters(&roll.members));

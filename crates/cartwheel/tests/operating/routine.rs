@@ -47,6 +47,23 @@ fn a_node_can_stop_only_while_the_others_can_do_without_it() -> Result<()> {
 }
 
 #[test]
+fn no_stop_relies_on_a_disk_that_has_no_room_at_all() -> Result<()> {
+    let mut cluster = Cluster::plan(spec(2))?;
+    let is_mounted = cluster.mount_small_disk("west-1")?;
+    cluster.restart_all(&cluster.names())?;
+    cluster.settle()?;
+    let ask = |cluster: &Cluster| cartwheel(cluster, "can-stop central-1 central-2");
+    cluster.wait_for("leave to stop", |cluster| ask(cluster).text())?;
+    if is_mounted {
+        cluster.fill_disk("west-1")?;
+    } else {
+        cluster.kill("west-1")?;
+    }
+    expect_in(&ask(&cluster).complaint()?, "Reads would fail");
+    Ok(())
+}
+
+#[test]
 fn a_whole_machine_leaves_and_then_has_its_credentials_revoked() -> Result<()> {
     let (plan, patience) = (Cluster::plan(spec(2))?, spec(2).patience);
     let mut leaver = start(&plan, "east-1", 2)?;
