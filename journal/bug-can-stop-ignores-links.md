@@ -13,3 +13,8 @@
 **What is left.** A cut counts once it has been noticed, which takes a few seconds. Links of nodes that own none of those partitions are not looked at, since the stop changes little for them.
 
 **Test.** `a_node_is_needed_while_its_fellow_owners_cannot_reach_each_other`
+
+## A disk with no room at all
+
+The same testing found that it relied on the vote of a disk that another program had filled to the brim. That failed at its next commit, and reads stopped.
+A disk with less than 1 MiB free now counts as failed. One that is only full still counts, or no node of a full cluster could be restarted. The test is `no_stop_relies_on_a_disk_that_has_no_room_at_all`.
