@@ -349,7 +349,7 @@ impl Attempt {
             }
             clearing.extend([Row::killing([*dot]), claim.dots.without(&moved)]);
         }
-        let leaving = lines.before(&self.staying(cart, lines));
+        let leaving = lines.before(&self.staying(cart, lines, ours));
         let raising = self.raising(cart, &lines.before(&leaving));
         for (lines, stays) in [(&leaving, false), (&raising, true)] {
             if lines.runs.is_empty() {

@@ -52,6 +52,8 @@ const MOST_MOVED_BYTES: usize = 256 << 10;
 const PROLONGATION: u64 = 20_000;
 /// A move that the horizon passes by so many milliseconds at once was made in a split, noticed or not.
 const HELD_UP_AFTER: u64 = 10_000;
+/// A date that is up to so many milliseconds before a merge is taken for that of a removal which the merge missed.
+const JUST_BEFORE: u64 = 600_000;
 
 /// The open moves of one guest's row.
 pub struct Moves<'a> {
@@ -192,27 +194,29 @@ impl<'a> Moves<'a> {
     /// The dots of grafts that stay although the guest's have ended, as dead.
     fn kept(&self) -> Row {
         let kept = self.all().map(|it| {
-            let may_be_unspared =
-                it.notes.stays || it.notes.has_missed_an_owner || !it.notes.is_on_majority;
-            let keeps_all =
-                self.was_emptied(it) || (may_be_unspared && self.guest.lost_a_line_since(it.made));
+            let lost_a_line = self.guest.lost_a_line_since(it.made);
+            let keeps_all = self.was_emptied(it) || (it.notes.stays && lost_a_line);
             let was_edited = self.guest.edited_since(it.made);
-            let fields = it.brought.labels.iter().map(|it| it.field);
-            let staying = it
-                .brought
-                .only_fields(fields.filter(|it| keeps_all || was_edited(it)));
+            let fields = || it.brought.labels.iter().map(|it| it.field);
+            let mut staying =
+                (it.brought).only_fields(fields().filter(|it| keeps_all || was_edited(it)));
+            let replaced = || {
+                let dots = among(&it.dots, &self.guest.ended()).without(&self.guest.dead());
+                Row::killing(images_among(&it.guest, &dots, &it.brought))
+            };
+            if it.notes.stays {
+                staying = staying.merge(&replaced());
+            } else if lost_a_line && (it.notes.has_missed_an_owner || !it.notes.is_on_majority) {
+                // That date names no line. It is not of one that was set, or that has a date of its own from just before the merge.
+                let is_dated = self
+                    .guest
+                    .edited_since(Timestamp(it.made.0.saturating_sub(JUST_BEFORE)));
+                let undated = it.brought.only_fields(fields().filter(|it| !is_dated(it)));
+                staying = staying.merge(&undated.without(&replaced()));
+            }
             let live = self.guest.live_runs().take_while(|_| !staying.is_empty());
             let live = live.flat_map(|(label, span)| images(&it.guest, label, span));
-            let kept = staying.seen().without(&Row::killing(live));
-            if !it.notes.stays {
-                return kept;
-            }
-            let replaced = among(&it.dots, &self.guest.ended()).without(&self.guest.dead());
-            kept.merge(&Row::killing(images_among(
-                &it.guest,
-                &replaced,
-                &it.brought,
-            )))
+            staying.seen().without(&Row::killing(live))
         });
         Row::merge_all(&mut Vec::from_iter(kept))
     }

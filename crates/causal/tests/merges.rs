@@ -707,3 +707,49 @@ fn a_copy_that_was_lowered_to_nothing_counts_as_removed() {
         assert_eq!([left, world.moved("mug")], mugs);
     }
 }
+
+fn lowered(cart: &Row, actor: u64, by: u32) -> Row {
+    let lowering = cart.lowering(&Default::default(), b"mug", by).unwrap();
+    edited(cart, actor, lowering.change)
+}
+
+fn edited(cart: &Row, actor: u64, change: Change) -> Row {
+    cart.merge(&Cart::default().write(actor, cart, &[change]))
+}
+
+#[test]
+fn a_line_that_was_lowered_before_it_was_half_moved_moves_once() {
+    for (story, mugs) in [2, 3, 3].into_iter().enumerate() {
+        let mut world = World::with_guest(&[add("mug", 4)]);
+        world.guest = lowered(&world.guest, 2, 1);
+        world.merge_halfway(ADA);
+        match story {
+            0 => world.shoppers[ADA] = edited(&world.shoppers[ADA], 3, set("mug", 2)),
+            _ => world.move_on(ADA, (story == 1).then_some(BOB)),
+        }
+        world.merge(ADA, Some(b"again"));
+        let left = world.guest.hiding_moves().quantity(b"mug");
+        let [ada, bob] = world.shoppers.map(|it| it.hiding_moves().quantity(b"mug"));
+        assert_eq!([left, ada + bob], [0, mugs], "{story}");
+    }
+}
+
+#[test]
+fn a_half_moved_line_that_a_merge_would_leave_at_zero_is_moved_anew() {
+    for story in 0..3 {
+        let mut world = World::with_guest(&[add("mug", 2)]);
+        world.merge_halfway(ADA);
+        let ada = &mut world.shoppers[ADA];
+        match story {
+            0 => *ada = edited(ada, 3, set("mug", 0)),
+            1 => *ada = lowered(&edited(ada, 3, set("mug", 1)), 4, 1),
+            _ => (world.guest, *ada) = (lowered(&world.guest, 2, 1), lowered(ada, 3, 1)),
+        }
+        world.merge(ADA, Some(b"again"));
+        assert_eq!(
+            world.moved("mug"),
+            2,
+            "the two carts showed two mugs in story {story}"
+        );
+    }
+}

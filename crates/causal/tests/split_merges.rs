@@ -987,8 +987,37 @@ fn a_new_quantity_for_a_line_that_stayed_is_the_shoppers_after_the_next_merge() 
     assert_eq!(quantities(&mut world)[0], 5);
 }
 
+/// The edit is out of the login's sight and before it. The guest's hat is removed afterwards, with every owner in reach.
+fn edit_log_in_and_remove_another_line(edit: Change, date: Option<Timestamp>) {
+    let mut world = World::with_guest(&ITEMS.map(|item| add(item, 2)));
+    world.logins = 100;
+    world.merge(0, ADA);
+    for (change, began, date) in [(edit, 50, date), (remove("hat"), 200, None)] {
+        let (mut plan, seen) = (Plan::of([change]), Context::of(&world.sides[1].shown()));
+        (plan.began, plan.date) = (Some(Timestamp(began)), date);
+        let allocation = Allocation {
+            spans: [Span::named_after(b"edit")].into(),
+            ..Allocation::default()
+        };
+        world.sides[1].store(&plan.delta(Some(&seen), &allocation));
+    }
+    assert_eq!(quantities(&mut world), [0, 2, 2], "the old mugs stay");
+}
+
+#[test]
+fn a_later_removal_of_another_line_stops_no_correction() {
+    edit_log_in_and_remove_another_line(set("mug", 5), None);
+    edit_log_in_and_remove_another_line(remove("mug"), Some(Timestamp(50)));
+}
+
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic = "the old mugs stay"]
+    fn a_removal_as_a_cut_begins_is_followed_despite_a_later_one() {
+        edit_log_in_and_remove_another_line(remove("mug"), None);
+    }
 
     #[test]
     #[should_panic = "the hat is lost at 1"]

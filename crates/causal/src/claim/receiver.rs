@@ -21,27 +21,37 @@ impl Receiver {
     /// Whether it has had some of the dots that are `sent` for one of the guest's lines, and would show none of those.
     ///
     /// Those that it has moved on count as delivered. But they may have come back, and a lowering may have taken them in their new
-    /// dots. So they do not if the line has lost units that are `withheld`, and that this cart never had.
-    fn has_removed(&self, key: &[u8], item: &[u8], sent: &Row, withheld: &Row) -> bool {
+    /// dots. So they do not if the line has lost units that are `withheld`, and that came `later` than the first move.
+    fn has_removed(
+        &self,
+        key: &[u8],
+        item: &[u8],
+        sent: &Row,
+        withheld: &Row,
+        later: &Row,
+    ) -> bool {
         let dots = Row::killing(sent.live_spans());
         let had = among(&self.shown, &dots);
-        if had.has_contents() {
-            let line = self.shown.only_fields([item].into_iter());
-            return line.labels.has_any(Kind::takes)
-                && line.quantity(item) == 0
-                && sent.quantity(item) > 0;
-        }
         // A move that has been closed leaves the dots of its graft dead.
         let onward = Row::killing(sent.graft(key).live_spans());
-        let has_ended = !had.dead().is_empty() || meet(&dots, &self.expired);
-        (has_ended && !meet(&onward, &self.shown))
-            || !(had.is_empty() || withheld.without(&self.shown).is_empty())
+        let is_closed = meet(&onward, &self.shown);
+        if !had.has_contents() {
+            if !is_closed && (!had.dead().is_empty() || meet(&dots, &self.expired)) {
+                return true;
+            }
+            if is_closed || meet(&had, &self.shown.hidden_by_moves().unwrap_or_default()) {
+                return !among(withheld, later).without(&self.shown).is_empty();
+            }
+        }
+        let line = self.shown.only_fields([item].into_iter());
+        let was_lowered = line.labels.has_any(Kind::takes) || !had.has_contents();
+        was_lowered && line.merge(&withheld.seen()).quantity(item) == 0 && sent.quantity(item) > 0
     }
 }
 
 impl Attempt {
     /// The items whose graft would bring nothing, since the cart has removed those very dots, or lowered them away.
-    fn spurned<'a>(&self, cart: &Receiver, lines: &'a Row) -> Vec<&'a [u8]> {
+    fn spurned<'a>(&self, cart: &Receiver, lines: &'a Row, ours: &[&Entry]) -> Vec<&'a [u8]> {
         let whole = lines.graft(&self.guest);
         let sent = self.terms.fit(&whole, lines, &cart.shown);
         let known = among(&sent, &cart.shown);
@@ -51,7 +61,14 @@ impl Attempt {
         let withheld = (lines.before(&lines.bookkeeping()).graft(&self.guest)).without(&whole);
         let is_spurned = |item: &&[u8]| {
             let [sent, withheld] = [&sent, &withheld].map(|it| it.only_fields([*item].into_iter()));
-            cart.has_removed(&self.shopper, item, &sent, &withheld)
+            let line = lines.only_fields([*item].into_iter());
+            let claims = ours
+                .iter()
+                .map(|it| &it.claim.dots)
+                .filter(|it| meet(&line, it));
+            let later =
+                claims.flat_map(|it| images_among(&self.guest, &line.without(it), &withheld));
+            cart.has_removed(&self.shopper, item, &sent, &withheld, &Row::killing(later))
         };
         (items(lines).filter(|it| known.has_line(it)))
             .filter(is_spurned)
@@ -60,8 +77,8 @@ impl Attempt {
 
     /// The dots that stay with the guest: those of spurned lines, and of those for which the terms count on a line of the
     /// receiving cart that may have gone, or be on its way out.
-    pub(super) fn staying(&self, cart: &Receiver, lines: &Row) -> Row {
-        let mut staying = self.spurned(cart, lines);
+    pub(super) fn staying(&self, cart: &Receiver, lines: &Row, ours: &[&Entry]) -> Row {
+        let mut staying = self.spurned(cart, lines, ours);
         if self.terms.depend_on_the_shopper() {
             let mut doubtful = cart.shown.before(&lines.graft(&self.guest));
             if !cart.is_degraded {
@@ -99,7 +116,7 @@ impl Attempt {
         lines: &Row,
         ours: &[&Entry],
     ) -> Option<Step> {
-        let mut spurned = self.spurned(cart, lines);
+        let mut spurned = self.spurned(cart, lines, ours);
         let own = self.held.as_ref()?.dot;
         for earlier in ours
             .iter()

@@ -132,3 +132,22 @@ fn a_deleted_cart_leaves_at_most_forty_bytes_with_its_date() {
     let bytes = cluster.bytes_in_entries_with(a, &cluster.layout().hash_of(&cart("k")));
     assert!((1..=40).contains(&bytes), "it has left {bytes} bytes");
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "the removed price is back"]
+    fn a_unit_that_is_added_beyond_a_cut_after_a_removal_never_has_the_old_price() {
+        let (mut cluster, owners @ [a, _, c]) = priced_mug();
+        let ([d, e], seen) = (neighbours(&cluster, c), read(&mut cluster, a, "k"));
+        cluster.isolate(&[c, d, e]);
+        save(&mut cluster, a, cart("k"), Some(&seen), Change::Clear);
+        save(&mut cluster, c, cart("k"), None, add(b"mug"));
+        save(&mut cluster, a, cart("k"), Some(&seen), Change::Clear);
+        assert!(
+            !has_price_in_the_end(&mut cluster, owners),
+            "the removed price is back"
+        );
+    }
+}
