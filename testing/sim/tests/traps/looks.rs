@@ -142,6 +142,7 @@ mod known_issues {
         let (mut cluster, owners @ [a, _, c]) = priced_mug();
         let ([d, e], seen) = (neighbours(&cluster, c), read(&mut cluster, a, "k"));
         cluster.isolate(&[c, d, e]);
+        cluster.run_for(seconds(30));
         save(&mut cluster, a, cart("k"), Some(&seen), Change::Clear);
         save(&mut cluster, c, cart("k"), None, add(b"mug"));
         save(&mut cluster, a, cart("k"), Some(&seen), Change::Clear);
