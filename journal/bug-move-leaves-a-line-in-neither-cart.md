@@ -34,6 +34,9 @@ That test found two further ways, and reading the code a third. They were fixed 
 - A first copy that was lowered to zero is still live, and passed for a line (`a_copy_that_was_lowered_to_nothing_counts_as_removed`).
 - The large side trusted its read until it had noticed the cut. With `max` or `plain` it now asks every owner (`max_on_the_large_side_leaves_the_guest_its_line_as_a_cut_begins`).
 
+A third test found that the first rule also held for units that were lowered before the first move, so such a line moved twice. It now counts only units that the first claim lacks (`a_line_that_was_lowered_before_it_was_half_moved_moves_once`).
+And a line was still lost if its first copy had been set to zero, or both copies were lowered (`a_half_moved_line_that_a_merge_would_leave_at_zero_is_moved_anew`).
+
 ## What remains
 
 No read finds a removal that only fallbacks beyond a cut have (`max_does_not_rely_on_a_line_whose_removal_only_fallbacks_have`, expected to fail).

@@ -36,12 +36,15 @@ New quantities had dates too at first. That was wrong: a guest who set 2 mugs to
 A removal on the large side had no date until its node found the owner late. So it still took a line from a login on the small side in a cut's first seconds: 4 of 6 real carts.
 
 Every other removal now saves its date too, in one lane for the whole cart. That costs 8 bytes where sixteen lanes would cost 130, and a deleted cart stays within its 40 (`a_deleted_cart_leaves_at_most_forty_bytes_with_its_date`: 38).
-Only a merge that was degraded or missed an owner heeds this date, since it cannot say which line went. Such a merge follows no removal once there is a later one of this kind.
+Only a merge that was degraded or missed an owner heeds this date, since it cannot say which line went. At first it then kept every line, and independent testing by a model got 7 mugs from a guest who had set 2 to 5.
+The date now spares neither a line that was set, nor one with its own date from the ten minutes before the merge (`a_later_removal_of_another_line_stops_no_correction`).
 
 ## What remains
 
 - A clock that is behind the merge's makes a later removal look earlier.
 - A merge's record is made before its last two writes. If a cut begins just then, the record does not say that it missed an owner.
+- A removal with no date of its own is not followed if a later one shares the cart's (`a_removal_as_a_cut_begins_is_followed_despite_a_later_one`, expected to fail). Before, both were followed. A retried removal is dated anew.
+- A removal as a cut begins still takes the shopper's line if another in its lane was dated in those ten minutes.
 - A new quantity or a decrement beyond a cut counts as earlier.
 
 ## Cost

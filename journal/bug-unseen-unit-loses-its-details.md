@@ -30,6 +30,12 @@ and an issuer that lags would then bring a removed gift note back with no fault 
 
 The date takes 8 bytes for good. A read can show the unit without its details until it meets a copy that has rescued them. Clocks decide what came first, so one that is wrong can lose the details as before, or keep them for a unit that overtook their removal.
 
+## What remains
+
+Independent testing by a model found that the fix can rescue too much, in 4 of 4 carts each. A cart has only its latest date, so a retried or further removal makes a later unit look earlier. And a dead dot does not say that its details had been replaced first.
+Either way the unit gets the details that its side showed when it was added (`a_unit_that_is_added_beyond_a_cut_after_a_removal_never_has_the_old_price`, expected to fail).
+We tried no cure, and kept the fix, since to lose saved details is the worse.
+
 ## Tests
 
 `a_unit_that_was_out_of_a_checkouts_reach_keeps_its_price` was a test of bare rows, which have no times, and is now a story of the simulator.
