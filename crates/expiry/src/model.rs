@@ -173,8 +173,9 @@ impl World {
             self.write(nodes, None, vec![lapse.assigning()]);
         }
         let read = self.view(&nodes);
-
-        (self.shown_as_expired).extend(lines_of(&row).difference(&read.lines));
+        if !is_degraded(nodes) {
+            (self.shown_as_expired).extend(lines_of(&row).difference(&read.lines));
+        }
         read
     }
 
@@ -344,7 +345,9 @@ fn across_a_cut(seed: u64, rules: Rules) {
         match random.u8(..8) {
             0..3 => _ = kept.insert(world.add(nodes)),
             3..5 => {
-                let (until, read) = world.expire(nodes, step >= cut, random);
+                // Only footings count on a cut being noticed at once.
+                let is_noticed = step >= cut && rules == Rules::Footings;
+                let (until, read) = world.expire(nodes, is_noticed, random);
                 let (at, saw) = (world.now, read.lines);
                 deadlines.push(Given { at, until, saw });
             }
