@@ -8,7 +8,7 @@ Found by independent testing by a model, of the core.
 
 **Cause.** The two lines have different births. A read showed a deadline only if it was for the latest birth, but it took the earlier one's lines all the same.
 
-**Fix.** A read shows a deadline that is to take any line (`Timeline::running`). A string is judged as before, since only its latest value shows.
+**Fix.** A read shows a deadline that is to take any line (`Timeline::running`). A string is judged as before, since only its latest value shows. So the lines of a key that is also a string can still expire unannounced.
 Sparing the first line instead would not be stable: it would vanish as soon as the second was removed.
 
 **Cost.** The other side's lines, and later adds, outlive the deadline that is now shown, until a new one is given.

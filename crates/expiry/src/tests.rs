@@ -680,7 +680,7 @@ fn carts_of_earlier_versions_show_what_they_showed_and_expire_as_they_would_have
         let shown = [show(now.parse().unwrap()), show(1000)];
         match shown_now.strip_suffix("@0") {
             // That version hid a deadline which was to take some of the lines.
-            Some(lines) if shown_now != shown_later => {
+            Some(lines) if shown_now != shown_later && !row.has_line(STRING_FIELD) => {
                 let (shown_lines, deadline) = shown[0].split_once('@').unwrap();
                 assert_eq!([shown_lines, &shown[1]], [lines, shown_later], "{case}");
                 assert_ne!(deadline, "0", "{case}");
