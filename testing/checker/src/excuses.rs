@@ -11,8 +11,8 @@ pub const SLOWEST_NEWS: Time = 8_800 * (SECOND / 1000);
 /// How long the news of a degraded write may take, after a fault has ended or a link has turned slow.
 pub const NEWS_OF_A_WRITE: Time = 2 * SECOND;
 
-/// A write that takes so long may have given up on its owners.
-const STALL: Time = SECOND / 2;
+/// An add waits so long for its quantity, less a little for clocks that run apart.
+const STALL: Time = 1_500 * (SECOND / 1000);
 
 pub(crate) struct Excuses<'h> {
     setup: &'h Setup,
@@ -87,11 +87,36 @@ impl<'h> Excuses<'h> {
         let reached = self.unhindered(&read.coordinator, since, read.end, |kind| {
             !kind.is_slowness()
         });
+        let strangers = self.cut_off_from(write);
+        let may_hide = |node: &&String| {
+            !reached.contains(&node.as_str()) && !strangers.contains(&node.as_str())
+        };
         // A history that names no nodes says nothing of reach.
         !reached.is_empty()
-            && self.setup.nodes.len() - reached.len() < self.setup.w.into()
+            && self.setup.nodes.iter().filter(may_hide).count() < self.setup.w.into()
             && !self.faults.iter().any(has_just_slowed)
             && !self.may_owners_change(write.start, read.end)
+    }
+
+    /// Nodes that cannot be among the W that saved a write: its coordinator's side of a split heard nothing from them meanwhile.
+    fn cut_off_from(&self, write: &Operation) -> Vec<&'h str> {
+        let nodes = &self.setup.nodes;
+        let beyond = |fault: &'h Fault| match &fault.kind {
+            FaultKind::Cut { from, to }
+                if fault.start.saturating_add(NEWS_OF_A_WRITE) <= write.start
+                    && write.end.saturating_add(NEWS_OF_A_WRITE) <= fault.end
+                    && !from.contains(&write.coordinator)
+                    && nodes.iter().all(|it| from.contains(it) || to.contains(it)) =>
+            {
+                &from[..]
+            }
+            _ => &[],
+        };
+        self.faults
+            .iter()
+            .flat_map(beyond)
+            .map(String::as_str)
+            .collect()
     }
 
     pub fn first_loss_from(&self, start: Time) -> Option<Time> {
@@ -118,21 +143,44 @@ impl<'h> Excuses<'h> {
     /// P1: when a write, first sent at `start` and saved on `w` nodes at `end`, may have lost its
     /// last copy. We cannot know which nodes held it, so we assume the worst.
     pub fn may_be_lost_at(&self, start: Time, end: Time, w: u8) -> Option<Time> {
+        self.may_be_lost_without(&[], start, end, w)
+    }
+
+    /// The same, for the attempt that saved it.
+    pub fn may_lose(&self, start: Time, attempt: &Operation, w: u8) -> Option<Time> {
+        let lost = self.may_be_lost_at(start, attempt.end, w)?;
+        // Repair may pass over a write with fewer copies. A retry may count on the copies of an earlier attempt.
+        match w < self.setup.w || start < attempt.start {
+            true => Some(lost),
+            false => self.may_be_lost_without(&self.cut_off_from(attempt), start, attempt.end, w),
+        }
+    }
+
+    fn may_be_lost_without(
+        &self,
+        strangers: &[&str],
+        start: Time,
+        end: Time,
+        w: u8,
+    ) -> Option<Time> {
         // Catching up only looks far enough to find writes saved at the configured W.
-        self.disks_lost_at(
-            start,
-            end,
-            if w < self.setup.w { 1 } else { w },
-            &self.repaired,
-        )
+        let copies = if w < self.setup.w { 1 } else { w };
+        self.disks_lost_at(start, end, copies, &self.repaired, strangers)
     }
 
     /// The same for what repair does not spread, and catching up does not look for.
     pub fn all_disks_lost_at(&self, start: Time, end: Time, w: u8) -> Option<Time> {
-        self.disks_lost_at(start, end, w, &[])
+        self.disks_lost_at(start, end, w, &[], &[])
     }
 
-    fn disks_lost_at(&self, start: Time, end: Time, copies: u8, repaired: &[Time]) -> Option<Time> {
+    fn disks_lost_at(
+        &self,
+        start: Time,
+        end: Time,
+        copies: u8,
+        repaired: &[Time],
+        strangers: &[&str],
+    ) -> Option<Time> {
         let mut marks = repaired.iter().filter(|&&mark| mark >= end).peekable();
         let mut on_all_owners = false;
         let (mut holders, mut owners) = (Vec::new(), Vec::new());
@@ -141,7 +189,7 @@ impl<'h> Excuses<'h> {
                 on_all_owners = true;
                 owners.clear();
             }
-            if !on_all_owners && loss.since <= end {
+            if !on_all_owners && loss.since <= end && !strangers.contains(&loss.node) {
                 insert(&mut holders, loss.node);
             }
             // However recent its old disk, an owner may lose what a fallback has since let go of.

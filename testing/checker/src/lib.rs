@@ -22,10 +22,12 @@
 //! - `expiry`: the carts that have deadlines, which are checked apart.
 //! - `adding`: when an add may be refused for text, or answered with no quantity.
 //! - `reach`: degraded adds that a read misses while other links than its own are in trouble.
+//! - `doubles`: second copies of retried writes, in any read.
 //! - `listing`: what a field must show, given the values that it holds.
 
 mod adding;
 mod context;
+mod doubles;
 mod excuses;
 mod expiry;
 mod line;
@@ -75,6 +77,9 @@ pub fn check(history: &History) -> Verdict {
         listing::check_listings(&operations, history.setup.clock_error, &mut verdict);
         let story = Story::new(key, operations, &copies, history, &excuses, &mut verdict);
         check_story(&story, &mut verdict);
+        if !history.setup.may_show_second_copies {
+            doubles::check_reads(&story, &mut misses);
+        }
     }
     // The replay finds some of the same reads.
     let blamed = HashSet::from_iter(verdict.anomalies.iter().map(|it| it.operation));

@@ -57,6 +57,9 @@ pub struct Setup {
     /// How far the nodes' wall clocks may differ, if that is known.
     #[serde(default)]
     pub clock_error: Option<Time>,
+    /// For tests of the replay alone, which allows a second copy of a retried write in some reads. No read of Cartwheel's may show one.
+    #[serde(default)]
+    pub may_show_second_copies: bool,
 }
 
 impl Default for Setup {
@@ -69,6 +72,7 @@ impl Default for Setup {
             patience: 5 * SECOND,
             hang_up: SECOND,
             clock_error: None,
+            may_show_second_copies: false,
         }
     }
 }

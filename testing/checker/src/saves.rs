@@ -18,7 +18,7 @@ pub(crate) fn saves(
         return Vec::new();
     };
     let (n, end) = (history.setup.n, attempt.end);
-    let lost = excuses.may_be_lost_at(start, end, write.w);
+    let lost = excuses.may_lose(start, attempt, write.w);
     let mut saves = vec![Save {
         at: end,
         strength: if degraded { 0 } else { write.w },

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use cartwheel_sim::KnownIssue;
 use cartwheel_sim::search::{
     FIRST_EXPIRY_SEED, FIRST_FULL_CART_SEED, FIRST_LARGE_SEED, FIRST_MERGE_SEED,
     FIRST_OLD_CONTEXT_SEED, FIRST_OUTAGE_SEED, FIRST_RENEWAL_SEED, FIRST_REVERT_SEED, Report, run,
@@ -36,6 +37,18 @@ fn listed_bounds(seeds: &Range<u64>) -> BTreeMap<u64, Duration> {
         .collect()
 }
 
+/// The share of runs that may meet a known issue, so that no new bug hides behind it. See `journal/narrowing-the-excuses.md`.
+fn most_percent(issue: KnownIssue) -> u64 {
+    match issue {
+        KnownIssue::RefusedAsRevertIsNoticed => 70,
+        KnownIssue::WriteWaitsForMembersOrLeases => 25,
+        KnownIssue::MissedUntilLinkIsMeasured
+        | KnownIssue::StaleUntilRevertIsNoticed
+        | KnownIssue::WriteInSnapshotIsMadeAgain => 1,
+        _ => 9,
+    }
+}
+
 /// Fails unless exactly the listed seeds have a late write, each within its bound, and no seed breaks any other promise.
 fn check(seeds: Range<u64>) -> Report {
     let report = search(seeds.clone(), cartwheel_sim::cores(), |report| {
@@ -60,6 +73,15 @@ fn check(seeds: Range<u64>) -> Report {
             Some((took, bound)) if took <= bound.min(LATEST_LISTED) => {}
             Some((_, bound)) => surprises.push(format!("{failure}\nIts bound is {bound:?}.")),
             None => surprises.push(failure.to_string()),
+        }
+    }
+    for (issue, runs) in &report.known_issues {
+        if runs.len() as u64 > 4 + report.seeds * most_percent(*issue) / 100 {
+            surprises.push(format!(
+                "in {} runs of {}, {issue}",
+                runs.len(),
+                report.seeds
+            ));
         }
     }
     let passed = listed.range(..seeds.start + report.seeds);
@@ -243,8 +265,6 @@ fn a_seed_always_gives_the_same_run() {
 }
 
 mod known_issues {
-    use cartwheel_sim::KnownIssue;
-
     use super::*;
 
     /// Each shows in over one run of a hundred.

@@ -411,6 +411,12 @@ fn a_del_does_not_run_when_the_close_waits_behind_a_full_socket() -> Result<()> 
 /// The node itself runs on. A command's read is held up, and the socket fills behind it.
 #[test]
 fn a_request_behind_which_the_socket_has_filled_runs_only_if_its_client_is_there() -> Result<()> {
+    while !close_behind_full_sockets()? {}
+    Ok(())
+}
+
+/// Says whether the clients closed in time for anything to be checked.
+fn close_behind_full_sockets() -> Result<bool> {
     const PING: &[u8] = b"PING\r\n";
     const HTTP: &str = "PUT /v1/carts/http/deadline HTTP/1.1\r\nhost: localhost\r\ncontent-length: 14\r\n\r\n{\"seconds\": 0}";
     let mut cluster = three_nodes()?;
@@ -448,7 +454,7 @@ fn a_request_behind_which_the_socket_has_filled_runs_only_if_its_client_is_there
     cluster.settle()?;
     let left = [shopper.say("EXISTS gone")?, shopper.say("EXISTS http")?];
     assert!(left == [":1"; 2] || !were_prompt, "{left:?}");
-    Ok(())
+    Ok(were_prompt)
 }
 
 /// The node is far from full. It would refuse the writes only when it had given up on the other two, after five seconds.

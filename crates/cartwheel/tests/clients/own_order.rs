@@ -1,5 +1,7 @@
 //! A Redis connection's later commands see its earlier writes, wherever those are.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, ensure};
 use cartwheel_harness::{Cluster, Spec};
 use serde_json::{Value, json};
@@ -233,6 +235,16 @@ fn hset_is_saved_in_an_outage_on_a_connection_that_has_written_many_keys() -> Re
     stage.expect_in_the_end(json!({"tv": 2}), "the connection's earlier value won")
 }
 
+/// It is sent again only if its check has run out of time, as it may on a busy machine.
+fn add_to_text(redis: &mut Redis) -> Result<String> {
+    loop {
+        let (began, reply) = (Instant::now(), redis.say("HINCRBY 0 tv 1")?);
+        if reply != "$-1" || began.elapsed() < Duration::from_millis(400) {
+            return Ok(reply);
+        }
+    }
+}
+
 #[test]
 fn an_add_is_refused_for_text_that_its_connection_wrote_in_an_outage_that_is_over() -> Result<()> {
     let mut stage = Stage::new()?;
@@ -240,13 +252,7 @@ fn an_add_is_refused_for_text_that_its_connection_wrote_in_an_outage_that_is_ove
     stage.expect("HSET # tv blue", ":1")?;
     stage.cluster.heal()?;
     stage.cluster.settle()?;
-    // On a busy machine, a check may run out of time.
-    let reply = stage.cluster.wait_for("an add to be refused", |_| {
-        stage.redis.say("HINCRBY 0 tv 1").and_then(|reply| {
-            ensure!(reply.starts_with('-'), "{reply}");
-            Ok(reply)
-        })
-    })?;
+    let reply = add_to_text(&mut stage.redis)?;
     assert_eq!(reply, "-ERR hash value is not an integer");
     Ok(())
 }
@@ -269,12 +275,7 @@ fn an_add_to_a_number_that_hides_text_is_not_answered_as_if_it_counted() -> Resu
     assert_eq!(alone.say("CART.ADD 0 tv 1 W 1")?, "$-1");
     stage.cluster.heal()?;
     stage.cluster.settle()?;
-    // On a busy machine, a check may run out of time.
-    let reply = stage.cluster.wait_for("an add to be refused", |_| {
-        let reply = other.say("HINCRBY 0 tv 1")?;
-        ensure!(reply != "$-1");
-        Ok(reply)
-    })?;
+    let reply = add_to_text(&mut other)?;
     assert_eq!(reply, "-ERR hash value is not an integer");
     let replies = other.pipeline(&["MULTI", "HGET 0 tv", "HINCRBY 0 tv 1", "EXEC"])?;
     assert_eq!(replies[3].to_string(), format!("[5 {reply}]"));

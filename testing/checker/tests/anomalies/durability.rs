@@ -88,3 +88,18 @@ fn a_later_add_does_not_make_a_lost_one_pass_for_a_stale_read() {
     assert!(s.if_left(&["mug=1"]).contains(&LostWrite));
     assert_eq!(s.if_left(&["mug=4"]), [StaleRead]);
 }
+
+#[test]
+fn disks_that_were_beyond_a_split_excuse_no_loss() {
+    let mut s = cart();
+    s.fault(FaultKind::Cut {
+        from: names("c d"),
+        to: names("a b"),
+    });
+    s.wait(3);
+    s.send(None, &[add("mug", 1)], DEGRADED);
+    s.lose_disk("a", 0);
+    let left_after = |disk| s.with(|s| (s.lose_disk(disk, 0), s.leave(&[""])).1);
+    assert_eq!(left_after("c"), [LostWrite]);
+    assert_eq!(left_after("b"), []);
+}

@@ -1,6 +1,6 @@
 //! P3 for a degraded write, while links are cut or slow.
 
-use cartwheel_checker::{Fault, FaultKind, Outcome, Time, check};
+use cartwheel_checker::{AnomalyKind, Fault, FaultKind, Outcome, Time, check};
 
 use crate::script::{add, cart, names};
 
@@ -41,4 +41,14 @@ fn a_slow_link_excuses_a_miss_only_for_two_seconds() {
     };
     assert!(!is_at_fault(slow(), 1));
     assert!(is_at_fault(slow(), 3));
+}
+
+#[test]
+fn a_split_hides_no_write_that_was_saved_on_the_readers_own_side() {
+    let mut s = cart();
+    s.fault(cut("c d", "a b"));
+    s.wait(3);
+    s.attempt(add("mug", 1), Outcome::Saved { degraded: true });
+    assert_eq!(s.if_read("mug"), []);
+    assert_eq!(s.if_read(""), [AnomalyKind::StaleRead]);
 }

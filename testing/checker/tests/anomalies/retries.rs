@@ -176,3 +176,17 @@ fn a_double_may_last_after_two_minutes_or_an_hour_of_trouble() {
         );
     }
 }
+
+#[test]
+fn no_read_shows_a_second_copy_while_a_disk_has_the_first_attempts_record() {
+    let mut s = cart();
+    s.history.setup.may_show_second_copies = false;
+    s.attempt(add("mug", 1), DEGRADED);
+    with_an_early_edit(&mut s);
+    s.attempt(add("mug", 1), SAVED);
+    assert_eq!(s.mugs_allowed(), [1]);
+    assert_eq!(s.mugs_allowed_degraded(), [0, 1]);
+    s.lose_disk("a", 0);
+    s.lose_disk("b", 0);
+    assert_eq!(s.mugs_allowed_degraded(), [0, 1, 2]);
+}

@@ -19,6 +19,7 @@ pub fn cart() -> Script {
     let setup = Setup {
         nodes: names("a b c d"),
         recovery: 0,
+        may_show_second_copies: true,
         ..Setup::default()
     };
     Script {

@@ -98,6 +98,7 @@ impl Toy {
             recovery: 0,
             hang_up: HANG_UP,
             clock_error: Some(0),
+            may_show_second_copies: true,
             ..Setup::default()
         };
         let clients = 1 + seed as usize % 5;

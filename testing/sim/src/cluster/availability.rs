@@ -18,7 +18,7 @@ use cartwheel_checker::{self as history, Fault, FaultKind, OperationId};
 use cartwheel_protocol::{Edit, Reply, Request, Time};
 use cartwheel_ring::{Key, Phase};
 
-use super::{Cluster, Host, Standing};
+use super::{Cluster, Host, KnownIssue, Standing};
 use crate::seconds;
 
 const DEADLINE: Duration = seconds(2);
@@ -145,6 +145,20 @@ impl Cluster {
             Condition::Healthy,
         );
         if healthy.len() < w || took <= Duration::from_nanos(due - began) {
+            // A search counts the writes that need the further time, so that they cannot grow common unseen.
+            let at_first = self.in_reach(
+                write.coordinator,
+                &write.listed,
+                began,
+                began + bound,
+                Condition::Healthy,
+            );
+            if self.late_writes.is_some() && at_first.len() >= w {
+                self.note_known_issue(
+                    KnownIssue::WriteWaitsForMembersOrLeases,
+                    format!("write #{id} took {took:?}"),
+                );
+            }
             return;
         }
         let healthy = self.names(&healthy);

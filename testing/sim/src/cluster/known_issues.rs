@@ -15,6 +15,7 @@ pub enum KnownIssue {
     StaleUntilRevertIsNoticed,
     RefusedAsRevertIsNoticed,
     WriteInSnapshotIsMadeAgain,
+    WriteWaitsForMembersOrLeases,
     CheckoutGetsMovingLines,
     MergesOnOtherTermsDoubleALine,
     MergeInASplitMovesARetry,
@@ -36,6 +37,7 @@ impl fmt::Display for KnownIssue {
             Self::WriteInSnapshotIsMadeAgain => {
                 "a write that is under way in a snapshot is made again"
             }
+            Self::WriteWaitsForMembersOrLeases => "a write takes over 2 s while a further member fails or is slow, or a lease runs out",
             Self::CheckoutGetsMovingLines => "a checkout gets lines that a merge is moving",
             Self::MergesOnOtherTermsDoubleALine => "two merges at once double a line that only one takes for plain",
             Self::MergeInASplitMovesARetry => "a degraded merge doubles an add that was retried",

@@ -1,7 +1,7 @@
 //! Checking a run that has too many keys and requests for the ledger to watch every disk.
 
 use cartwheel_causal::Row;
-use cartwheel_checker::{FinalCopy, Time, Verdict};
+use cartwheel_checker::{AnomalyKind, FinalCopy, Time, Verdict};
 use cartwheel_ring::Key;
 
 use super::clients::{describe, lines, listing};
@@ -49,6 +49,25 @@ impl Cluster {
                 });
             }
         }
+    }
+
+    /// For a run that has not converged: adds to the verdict the saved writes that no disk has at all.
+    pub(crate) fn check_for_losses(&mut self, verdict: &mut Verdict) {
+        for key in self.ledger.keys() {
+            let rows = self.hosts().map(|host| self.row_on_disk(host, &key));
+            let row = Row::merge_all(&mut Vec::from_iter(rows.filter(|it| !it.is_empty())));
+            self.history.copies.push(FinalCopy {
+                key: describe(&key),
+                node: "all disks together".into(),
+                contents: lines(&row),
+                listing: listing(&key, &row),
+            });
+        }
+        // Attempts at one write may not have met yet, so too much is no fault here.
+        let anomalies = self.check_answers().anomalies.into_iter();
+        (verdict.anomalies).extend(
+            anomalies.filter(|it| it.kind == AnomalyKind::LostWrite && it.operation.is_none()),
+        );
     }
 
     /// Runs the history checker. Writes that got no answer are the caller's to count: the checker would look for an

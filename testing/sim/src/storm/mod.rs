@@ -366,5 +366,8 @@ impl Run {
         }
         report.last_answers = self.load.take_answers();
         report.checked = self.cluster.check_answers();
+        if !report.has_converged {
+            self.cluster.check_for_losses(&mut report.checked);
+        }
     }
 }

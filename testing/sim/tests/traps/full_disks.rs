@@ -147,3 +147,23 @@ fn a_cart_expires_although_its_owners_are_full() {
     assert_eq!(cluster.shows(owners[1], &key), "nothing");
     cluster.finish();
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "(degraded)"]
+    fn a_cart_expires_although_all_disks_are_full_and_one_has_missed_its_deadline() {
+        let key = cart("ada");
+        let (mut cluster, [a, _, c]) = nine(&key);
+        cluster.run_short_of_room(c);
+        crate::expiry::mug_for(seconds(10), &mut cluster, a, &key);
+        for host in cluster.hosts().filter(|it| *it != c) {
+            cluster.run_short_of_room(host);
+        }
+        cluster.run_for(seconds(11));
+        for host in cluster.hosts() {
+            assert_eq!(cluster.shows(host, &key), "nothing");
+        }
+    }
+}

@@ -632,4 +632,28 @@ mod known_issues {
         let left = remove_merge_and_clear();
         assert_eq!(left, "2 mug", "a removed line came back");
     }
+
+    #[test]
+    #[should_panic = "the pen shows twice"]
+    fn no_read_after_a_heal_shows_a_retried_add_that_both_sides_merged_twice() {
+        let (mut cluster, [a, _, c]) = guest_and_a_cut();
+        for host in [a, c] {
+            let (field, quantity) = (b"pen"[..].into(), 1);
+            let write = Write {
+                idempotency_key: Some("pen".into()),
+                ..Write::of(
+                    cart(GUEST),
+                    Edit::Cart(vec![Change::Add { field, quantity }]),
+                )
+            };
+            cluster.ask_unrecorded(host, Request::Write(write));
+            log_in(&mut cluster, host);
+        }
+        cluster.heal();
+        for _ in 0..500 {
+            let found = read(&mut cluster, a, ADA);
+            assert!(found.decoded.quantity(b"pen") < 2, "the pen shows twice");
+            cluster.run_for(millis(10));
+        }
+    }
 }
