@@ -150,7 +150,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Honest stories](honest-stories.md): stories pick traffic by meaning, and fail if their fault never happened. Before, two thirds passed with their messages renamed.
 - [Planted bugs of records](planted-bugs-of-records.md): copies that wait in the channel brought records along at a heal, so stories now let a cut be noticed first.
 - [Narrowing the excuses](narrowing-the-excuses.md): the simulator excused any missed degraded write beside a cut, and anything after a revert. It now names five known bugs instead.
-- [Searching every feature](searching-every-feature.md): random search had no merges, checkouts, types or feed. With them it finds a dozen old bugs unaided, and found five new ones.
+- [Searching every feature](searching-every-feature.md): random search had no merges, checkouts, types or feed. With them it finds fourteen old bugs, and found nine new ones.
 - [Simulating storms](simulating-storms.md): 600 nodes under load on machines that share a finite link, scaled down to fit one core.
 - [The history checker](history-checker.md): clients' answers are judged by bounds on each quantity, with no knowledge of the store's code.
 - [Faults on real processes](fault-runs.md): millions of recorded operations gave no wrong answer, though an independent recorder found late and refused ones.

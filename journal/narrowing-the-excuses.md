@@ -39,8 +39,25 @@ other seeds. So each known issue is recognised by its own signs, and the run goe
 
 No other failure was left in those seeds. Of the first 6,000 ordinary seeds, 9 met the first issue and 23 the second.
 
+## The checker's excuses, and the search's
+
+| It excused | Now |
+|---|---|
+| A second copy of a retry in any degraded read, and in any read after two lost disks or an early edit | No read shows more of a line than was ever written to it, unless an attempt's record may be lost. The older tests of the replay, and the toy store, leave this bound out |
+| A missed degraded add whenever W nodes were out of the reader's reach | Not if those nodes were cut off from the writer too |
+| A loss once any W disks were lost | Disks that were beyond a split from the writer do not count |
+| Nil from an add that took 0.5 s | It must have taken 1.5 s |
+| Without a count, a write that took over 2 s beside a further fault, a slow member or a lease | A search counts it as a known issue. That is 6 to 16 runs in 100 |
+| Any number of runs with a known issue | CI bounds each one's share. Refusals by a reverted node come in 56 of 100 runs with reverts, and the three other older issues in at most one of 200 |
+| Any loss in a storm that was stopped | Each saved write must be on some disk |
+| Any number of nils from an add to text, and a check that a slow machine skipped | Only a nil that took 0.4 s. A round that was too slow to be judged is made again |
+
+With those, 4,000 seeds of seven profiles broke no promise but by late writes.
+
 ## What is still excused beyond the contract
 
+- On real nodes the checker knows no holders, so any W lost disks on the writer's side excuse a loss, and any fault excuses nil for 8.8 s.
+- A miss is put down to a revert if any owner was unaware of one, whether or not it answered. A link that has just turned slow gets three round trips.
 - The simulator does not know which W disks were counted. A write on three disks is held to be in reach only if two are.
 - The history has a storm, and a story's `hold`, as a cut of every link. Stories that hold traffic assert on their reads themselves.
 - A copy does not count while its node or the reader is leaving, or while either does not list the other.

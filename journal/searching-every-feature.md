@@ -28,7 +28,7 @@ With `max` and `plain`, no two carts begin with the same item.
 | A checkout between a merge's claim and its clearing gets the lines, which move as well | None | The simulator, in 61 runs of 1,200. Then real nodes, in 31 stories of 752 |
 | The feed ends with `delete`, and no contents, for a key that expired | None | Real nodes, in about half of all runs |
 | What is put back after a checkout's retry undoes a removal whose context had seen it | Cut | Real nodes, once |
-| A read in a pipeline with `CART.ADD` shows that add without a write that had its turn before it | None | Real nodes, once |
+| A read in a pipeline with `CART.ADD` shows that add without a write that had its turn before it | None | Real nodes, four times |
 | Commands lose their turns while their key's owner has a full disk. The metric says so | Full disk | Real nodes, in both runs |
 | They lose them in a data center that is being added, and the metric stays still | None | Real nodes, three times in one run of two |
 | With every disk full, reads of some carts are refused or degraded. Most had just expired | Full disks | Real nodes, in 98 stories of one run |
