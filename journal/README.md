@@ -369,6 +369,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A degraded read counts a retry twice just after a heal](bug-settled-twin-travels-alone.md) (fixed in part): rows wait for the records that a cut has stranded, and bring those that were settled in the last two minutes.
 - [A degraded read compared too few records](bug-degraded-read-compares-few-records.md) (fixed): it now asks for those that a page had no room for, and waits for slow replicas.
 - [A strict read missed a removal, when two tokens had been merged](bug-merged-tokens-lose-a-removal.md) (fixed): the merge dropped a burial, for want of the dot's field.
+- [The decoder took a row that no merge makes](bug-row-with-two-forms.md) (fixed): it expected the end of a dot that had ended.
 - [Four wrong answers about odd names and very large numbers](bug-odd-names-and-largest-numbers.md) (fixed): in `cart get`, `HSCAN` and `EXPIRETIME`.
 - [A `DEL` of several keys said that it wrote nothing, and had removed some](bug-refused-del-removes-keys.md) (fixed).
 - [A hung disk passed for a healthy one](bug-hung-disk-passes-for-healthy.md) (fixed): `status` and `can-stop` now count it as failed.

@@ -14,3 +14,4 @@ Sparing the first line instead would not be stable: it would vanish as soon as t
 **Cost.** The other side's lines, and later adds, outlive the deadline that is now shown, until a new one is given.
 
 **Test.** `a_deadline_that_a_delete_could_not_see_takes_no_line_from_after_that_delete`. It had demanded the hidden deadline, as had the rows of earlier versions.
+So had `a_deadline_that_a_delete_could_not_see_is_not_the_next_carts`. It now demands the deadline while the old line is there, and none once only the new line is.

@@ -200,7 +200,7 @@ impl Row {
 
     /// Whether it has an alias or a burial that a merge would have acted on.
     pub(crate) fn has_outdated_notes(&self) -> bool {
-        self.has_unburied_aliases() || self.has_burials_of_seen_dots()
+        self.has_unburied_aliases() || self.has_burials_of_seen_dots() || self.expects_ended_dots()
     }
 }
 

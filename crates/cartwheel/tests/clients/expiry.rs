@@ -343,6 +343,13 @@ fn a_deadline_that_a_delete_could_not_see_is_not_the_next_carts() -> Result<()> 
     east.pipeline(&["HINCRBY a new 1", "HINCRBY b new 1", "HINCRBY c new 1"])?;
     cluster.heal()?;
     cluster.settle()?;
+    // The deadline shows for just as long as it has a line to take.
+    for key in ["a", "b", "c"] {
+        let ttl: i64 = east.say(&format!("TTL {key}"))?[1..].parse()?;
+        assert!(ttl > 5000, "the old line of {key} expires unannounced");
+        assert_eq!(east.say(&format!("HDEL {key} old"))?, ":1");
+        assert_eq!(east.say(&format!("HGET {key} new"))?, "1");
+    }
     assert_eq!(
         replies(&mut east, &["TTL a", "TTL b", "TTL c"])?,
         ":-1, :-1, :-1"

@@ -4,7 +4,7 @@
 //! guest's owners, and that cart is read from a majority, so of two attempts one sees the other. With fewer in reach the merge is
 //! degraded, and moves what it can see. Either way it leaves [a record](Moves), by which the store corrects it.
 //!
-//! Both carts are [held](Holds) for the last read and the writes that follow from it, so no edit in this data center comes between.
+//! Both carts are held (`holds.rs`) for the last read and the writes that follow from it, so no edit in this data center comes between.
 
 use cartwheel_causal::{Attempt, Change, KeyType, Moves, Receiver, Row, Step, Terms, Timestamp};
 use cartwheel_ring::Key;
