@@ -7,17 +7,16 @@ use std::time::Duration;
 use cartwheel_causal::{Change, Context, Field, Row};
 use cartwheel_commands::{Answer, Command, Job, Reply};
 use cartwheel_expiry::timeline::Timeline;
-use cartwheel_protocol::{Edit, Read, Refusal, Renewed, Request, Saved, Write, why_no_number};
+use cartwheel_protocol::{Edit, Read, Refusal, Renewed, Request, Saved, Write};
 use cartwheel_ring::Key;
 use foldhash::HashMap;
 
-use super::ask::{adding, has_misfits, items_of, may_have_expired, overflows, quantity_after_add};
+use super::ask::{adding, may_have_expired, overflows, quantity_after_add};
 use super::attempt::{Attempt, Ran};
-use super::errors::Errors;
 use super::execution::{Execution, Snapshot};
 use crate::store::{self, Failure};
 
-/// Saves a job's `adds` as one write. If the home finds no number for one, or one overflows, none stays and there are no answers: only a
+/// Saves a job's `adds` as one write. If one found no number, or overflowed, none stays and there are no answers: only a
 /// read can tell which of them fit. The same goes for a `lifetime` that needs a read.
 pub async fn save(
     execution: Execution<'_>,
@@ -56,14 +55,10 @@ pub async fn save(
         take_back(execution, key, &saved).await?;
         return Ok(None);
     }
-    let misfits = match has_misfits(&saved) {
-        true => Box::pin(take_back_misfits(execution, key, &mut saved)).await,
-        false => None,
-    };
     Ok(Some(Ran {
         is_renewed_late: saved.renewed == Some(Renewed::Late)
             || (is_in_doubt && !Box::pin(renew_from_a_read(execution, key, job)).await),
-        answers: answers(job, &saved, misfits.as_ref()),
+        answers: answers(job, &saved),
         ..Ran::default()
     }))
 }
@@ -88,7 +83,7 @@ async fn renew_from_a_read(execution: Execution<'_>, key: &Key, job: &Job) -> bo
 }
 
 /// Each add is answered with the final quantity, less the adds that follow it.
-fn answers(job: &Job, saved: &Saved, misfits: Option<&Misfits>) -> Vec<Answer> {
+fn answers(job: &Job, saved: &Saved) -> Vec<Answer> {
     // Another client may have removed the job's units already, and the quantity then has none to leave out.
     let ended = saved.known.as_ref().map(|known| known.ended());
     let left = saved.delta.without(&ended.unwrap_or_default());
@@ -104,10 +99,6 @@ fn answers(job: &Job, saved: &Saved, misfits: Option<&Misfits>) -> Vec<Answer> {
                 reply.flag(true);
                 continue;
             };
-            if let Some(misfits) = misfits.filter(|it| it.fields.contains(field)) {
-                reply.failure(&misfits.failure);
-                continue;
-            }
             let later = later.entry(field).or_insert_with(|| left.quantity(field));
             *later = later.saturating_sub(quantity.into());
             quantity_after_add(saved, field, *later, &mut reply);
@@ -149,47 +140,6 @@ pub async fn take_back(execution: Execution<'_>, key: &Key, add: &Saved) -> Resu
         ..Write::of(key.clone(), Edit::Cart(vec![Change::Clear]))
     };
     store::saved(execution.save(key, Request::Write(write)).await).map(drop)
-}
-
-/// The adds of a write that went to text, or to a key of another type, which their home had missed.
-pub struct Misfits {
-    fields: Vec<Field>,
-    /// What each is answered with.
-    pub failure: Failure,
-}
-
-/// Removes them, if a read that is not degraded agrees with the reports and finds that nobody else has.
-pub async fn take_back_misfits(
-    execution: Execution<'_>,
-    key: &Key,
-    add: &mut Saved,
-) -> Option<Misfits> {
-    let read = Read::of(key.clone());
-    let Snapshot { found, .. } = execution.read(read, None).await.ok()?;
-    if found.degraded {
-        return None;
-    }
-    let rest = found.decoded.before(&add.delta);
-    let is_intact = |field: &Field| {
-        let units = add.delta.only_fields([&field[..]].into_iter());
-        units.live_beyond(&found.decoded).is_empty()
-    };
-    let fields = Vec::from_iter(items_of(add).filter(|it| {
-        add.why_no_number(it).is_some()
-            && why_no_number(&rest, [it].into_iter()).is_some()
-            && is_intact(it)
-    }));
-    let refusal = why_no_number(&rest, [fields.first()?].into_iter())?;
-    // The context lacks the text, which is to stay.
-    let others_in_them = rest.only_fields(fields.iter().map(|it| &it[..]));
-    let removals = fields.iter().cloned().map(|field| Change::Remove { field });
-    let write = Write {
-        context: Some(Context::of(&found.decoded.without(&others_in_them))),
-        ..Write::of(key.clone(), Edit::Cart(removals.collect()))
-    };
-    let outcome = store::saved(execution.save(key, Request::Write(write)).await);
-    let failure = outcome.err().unwrap_or(refusal.into());
-    Some(Misfits { fields, failure })
 }
 
 #[cfg(test)]

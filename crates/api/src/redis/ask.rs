@@ -1,6 +1,6 @@
 //! Commands that are one request to the node, as nearly all are, and the shapes of their replies.
 
-use cartwheel_causal::{Change, Field, Line, Value, is_item};
+use cartwheel_causal::{Change, Field, Line, Value};
 use cartwheel_commands::{Contents, Reply, View};
 use cartwheel_protocol::{self as node, Edit, Found, Read, Request, Saved, Write};
 use cartwheel_ring::{Key, Space};
@@ -58,11 +58,7 @@ pub enum Shape {
     /// A write's token and updated context.
     Receipt(Key),
     /// A line's quantity, as those who confirmed a write know it.
-    Quantity {
-        key: Key,
-        field: Field,
-        may_be_a_retry: bool,
-    },
+    Quantity { key: Key, field: Field },
     /// The same for `HINCRBY`, which takes its add back if the sum turns out not to fit in 64 bits.
     Increment { key: Key, field: Field },
 }
@@ -94,28 +90,9 @@ impl Shape {
         }
     }
 
-    /// The key, if this is the outcome of an add that may have to be [taken back](super::adds::take_back_misfits).
-    /// One with an idempotency key stays, since its retry would pass for saved.
-    pub fn misfit_in(&self, outcome: &Result<node::Reply, Stopped>) -> Option<&Key> {
-        match (self, outcome) {
-            (
-                Self::Increment { key, .. }
-                | Self::Quantity {
-                    key,
-                    may_be_a_retry: false,
-                    ..
-                },
-                Ok(node::Reply::Saved(saved)),
-            ) => has_misfits(saved).then_some(key),
-            _ => None,
-        }
-    }
-
     /// Whether the node must be asked something more, before the reply can be written.
     pub fn is_unfinished(&self, outcome: &Result<node::Reply, Stopped>) -> bool {
-        self.overflow_in(outcome).is_some()
-            || self.expiry_in(outcome).is_some()
-            || self.misfit_in(outcome).is_some()
+        self.overflow_in(outcome).is_some() || self.expiry_in(outcome).is_some()
     }
 
     pub fn fill(
@@ -173,16 +150,6 @@ pub fn quantity_after_add(saved: &Saved, field: &Field, later: u64, reply: &mut 
 /// Whether the quantities that an add was told of belong to a cart that has expired or is past its deadline, by this node's clock.
 pub fn may_have_expired(saved: &Saved) -> bool {
     (saved.known.as_deref()).is_some_and(|known| node::may_have_expired(known, clock::timestamp()))
-}
-
-/// Whether a write that is not degraded was reported to have added to text, or to a key of another type.
-pub fn has_misfits(saved: &Saved) -> bool {
-    !saved.degraded && items_of(saved).any(|it| saved.why_no_number(&it).is_some())
-}
-
-/// The fields that a write has added to.
-pub fn items_of(saved: &Saved) -> impl Iterator<Item = Field> {
-    (saved.delta.fields_under(&[]).take_while(|it| is_item(it))).map(Field::from_slice)
 }
 
 /// Whether the field's value and the units added to it come to more than a number can show.

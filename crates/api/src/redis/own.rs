@@ -110,7 +110,6 @@ pub fn cart_add(checker: &Checker, args: Args) -> Parsed {
     let shape = Shape::Quantity {
         key: write.key.clone(),
         field: check::item(args[1])?,
-        may_be_a_retry: write.idempotency_key.is_some(),
     };
     Ok(Work::Own(Ask {
         request: Request::Write(write),

@@ -783,18 +783,12 @@ async fn follow_up(
     )
 }
 
-/// Passes on the node's answer. An `HINCRBY` that overflowed or found no number is first taken back, and is answered with Redis's error.
+/// Passes on the node's answer. An `HINCRBY` that overflowed is first taken back, and is answered with Redis's error.
 async fn conclude(execution: Execution<'_>, mut fetched: Fetched, protocol: Protocol) -> Place {
     if let Some(key) = fetched.shape.expiry_in(&fetched.outcome).cloned()
         && let Ok(node::Reply::Saved(add)) = &mut fetched.outcome
     {
         adds::learn_what_is_left(execution, key, add).await;
-    }
-    if let Some(key) = fetched.shape.misfit_in(&fetched.outcome).cloned()
-        && let Ok(node::Reply::Saved(add)) = &mut fetched.outcome
-        && let Some(misfits) = Box::pin(adds::take_back_misfits(execution, &key, add)).await
-    {
-        return answered(Err(misfits.failure), Reply::new(protocol));
     }
     let Some((key, add)) = fetched.shape.overflow_in(&fetched.outcome) else {
         return Place::Fetched(Box::new(fetched));
