@@ -278,7 +278,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Two checkouts can get one line under two ids](bug-one-line-has-two-ids.md) (fixed for a resent add): one id for a line cannot show every overlap.
 - [A line that two sides had merged came back, or counted twice](bug-bought-line-comes-back.md) (fixed): a correction now knows which copy is the double.
 - [An add turned another type into a hash](bug-adds-change-a-keys-type.md) (fixed): a read now decides whenever the home has another type.
-- [Adds to text or to another type were saved](bug-add-misses-a-type.md) (fixed, but for keyed adds): reports have the type, and such an add is taken back.
+- [Adds to text or to another type were saved](bug-add-misses-a-type.md) (partly fixed): reports have the type, and such an add answers nil. Taking it back made the error untrue.
 - [An add was told of units that had been removed](bug-add-counts-removed-units.md) (fixed): an edit says which removals it only repeats.
 - [A read left out an owner that was in reach](bug-read-leaves-out-an-owner-in-reach.md) (fixed): it compares receipts in pages.
 - [A trim or a pop could be undone](bug-trim-is-undone.md) (fixed): it repeats the removals that it has read.

@@ -1,6 +1,6 @@
 # Adds to text or to another type were saved, and told numbers
 
-*2027-01-09. Status: fixed, but for adds with an idempotency key. Found by the recorder, and by independent testing by a model, of the Redis commands.*
+*2027-01-09. Status: partly fixed. Found by the recorder, and by independent testing by a model, of the Redis commands.*
 
 ## How it showed
 
@@ -15,22 +15,25 @@ Only the home's copy was checked, and a report had nothing of the key's type. `C
 
 ## Fix
 
-A report has one field of each type, if the key has any but the hash. An add whose report shows text or another type gets no number. If it is not degraded, a read confirms that, and the add is removed and gets Redis's error
-(`take_back_misfits`). Other adds of its transaction stay: to take them back and run them again would double one that a checkout had just taken.
+A report has one field of each type, if the key has any but the hash. An add whose report shows text or another type gets no number.
 
 `CART.WRITE` is checked whenever it makes a line, against what its own removals and sets leave. Only an add that its home knew for a retry is told 0.
 
+## What failed
+
+We had such an add removed again and given Redis's error. Two tests under load then found reads that listed its units, though the error says that nothing was written. [That had been foreseen](bug-add-to-text-in-a-cut.md), and it was undone.
+
 ## Cost
 
-Such an add costs a read and a second write, and other clients can see it until then. `CART.WRITE` that adds to text beside other changes is now refused.
+`CART.WRITE` that adds to text beside other changes is now refused.
 
 ## What is left
 
-An add with an idempotency key is not taken back. Its receipt would stay, so a retry after the text had gone would be answered as saved, and add nothing. `CART.WRITE` gets no report.
+Such an add is still saved, and answers nil. `CART.WRITE` gets no report.
 Of adds that race on another type, each can take the other's line for a sign that the key is a hash. [A degraded add](bug-add-to-text-in-a-cut.md) has to be saved.
 
 ## Tests
 
-These fail without the fix: `an_add_through_an_owner_that_has_missed_text_or_a_type_is_taken_back`, `an_add_that_is_kept_beside_another_type_is_answered_with_no_quantity`, `an_add_to_what_may_be_a_string_is_told_no_number`,
+These fail without the fix: `an_add_that_is_kept_beside_another_type_is_answered_with_no_quantity`, `an_add_to_what_may_be_a_string_is_told_no_number`,
 `no_add_or_merge_changes_the_type_of_a_key` and `a_write_with_a_context_may_replace_text_and_may_not_add_to_it`. `only_a_retry_whose_line_has_gone_is_told_zero` has the last case.
-`an_add_with_an_idempotency_key_is_refused_for_text_that_its_home_has_missed` is expected to fail.
+`an_add_with_an_idempotency_key_is_refused_for_text_that_its_home_has_missed` and `an_add_through_an_owner_that_has_missed_text_or_a_type_is_refused` are expected to fail.

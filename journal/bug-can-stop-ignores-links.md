@@ -12,6 +12,8 @@
 
 **What is left.** A cut counts once it has been noticed, which takes a few seconds. Links of nodes that own none of those partitions are not looked at, since the stop changes little for them.
 
+**Cost.** Some stops that were allowed now wait. Requests cost no more.
+
 **Test.** `a_node_is_needed_while_its_fellow_owners_cannot_reach_each_other`
 
 ## A disk with no room at all

@@ -26,7 +26,7 @@ its cart, up to a megabyte in each edit. That has not been tried.
 
 ## Tests
 
-`an_edit_does_not_show_before_the_request_that_it_built_on` and `an_edit_with_an_updated_context_does_not_show_before_the_degraded_write_that_gave_it` are expected to fail. The story `halves` still counts these as findings, now under a name of their own.
+`an_edit_does_not_show_before_the_request_that_it_built_on` and `only_a_degraded_read_shows_an_edit_before_the_degraded_write_that_gave_its_context` are expected to fail. The story `halves` still counts these as findings, now under a name of their own.
 
 ## Cost
 
@@ -50,7 +50,7 @@ The first try went by the failure detector, which had not noticed the cut yet. A
 
 It costs two bytes in a degraded context, and a few in the row. Strict and Redis reads of that cart fail until the heal, or until the line is removed again, and other reads take 120 ms more. If the request was lost, that happens whenever W members are away.
 
-`an_edit_with_an_updated_context_does_not_show_before_the_degraded_write_that_gave_it` now passes. It had asked for the request's changes, and asks for a refusal. `an_edit_whose_cause_is_lost_for_good_degrades_no_read` has the other case.
+`only_a_degraded_read_shows_an_edit_before_the_degraded_write_that_gave_its_context` now passes. It had asked for the request's changes, and asks for a refusal. `an_edit_whose_cause_is_lost_for_good_degrades_no_read` has the other case.
 
 ## What is left
 

@@ -46,7 +46,7 @@ No other failure was left in those seeds. Of the first 6,000 ordinary seeds, 9 m
 | A second copy of a retry in any degraded read, and in any read after two lost disks or an early edit | No read shows more of a line than was ever written to it, unless an attempt's record may be lost. The older tests of the replay, and the toy store, leave this bound out |
 | A missed degraded add whenever W nodes were out of the reader's reach | Not if those nodes were cut off from the writer too |
 | A loss once any W disks were lost | Disks that were beyond a split from the writer do not count |
-| Nil from an add that took 0.5 s | It must have taken 1.5 s |
+| Nil from an add that took 0.5 s | Not narrowed. Demanding 1.5 s found a nil after 0.55 s on overloaded cores, which is not traced, and is listed |
 | Without a count, a write that took over 2 s beside a further fault, a slow member or a lease | A search counts it as a known issue. That is 6 to 16 runs in 100 |
 | Any number of runs with a known issue | CI bounds each one's share. Refusals by a reverted node come in 56 of 100 runs with reverts, and the three other older issues in at most one of 200 |
 | Any loss in a storm that was stopped | Each saved write must be on some disk |

@@ -6,9 +6,9 @@ use std::sync::Mutex;
 /// Each takes every core that a small machine has.
 static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 
-/// All but those in which a cart's lines are moved away while another request moves or takes them. See the known issues.
+/// All but those in which a cart's lines are moved away while another request moves or takes them, and merges with `max`. See the known issues.
 const STORIES: &str =
-    "marks click checkout login terms rename expiry shop devices pair turns own born scan";
+    "marks click checkout login rename expiry shop devices pair turns own born scan";
 
 fn search(words: &str) -> Output {
     let _turn = ONE_AT_A_TIME.lock();

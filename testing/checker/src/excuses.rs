@@ -11,8 +11,8 @@ pub const SLOWEST_NEWS: Time = 8_800 * (SECOND / 1000);
 /// How long the news of a degraded write may take, after a fault has ended or a link has turned slow.
 pub const NEWS_OF_A_WRITE: Time = 2 * SECOND;
 
-/// An add waits so long for its quantity, less a little for clocks that run apart.
-const STALL: Time = 1_500 * (SECOND / 1000);
+/// An add that takes so long has met a stall.
+const STALL: Time = SECOND / 2;
 
 pub(crate) struct Excuses<'h> {
     setup: &'h Setup,

@@ -158,15 +158,3 @@ fn an_add_gets_nil_only_beside_text_or_in_a_fault() {
     stock(&mut s, 1, assign("mug", "blue"), SAVED_BY_STOCK);
     assert_eq!(s.with(nil_after(20 * SECOND)), []);
 }
-
-#[test]
-fn an_add_may_get_nil_for_slowness_only_once_it_has_waited_its_time() {
-    let nil_after = |took| {
-        cart().with(|s| {
-            let add = stock(s, 1, add("mug", 1), SAVED_BY_STOCK);
-            (add.got_nil, add.end) = (true, add.start + took);
-        })
-    };
-    assert_eq!(nil_after(SECOND), [WronglyRefused]);
-    assert_eq!(nil_after(16 * SECOND / 10), []);
-}

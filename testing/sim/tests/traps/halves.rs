@@ -234,7 +234,7 @@ fn a_fallback_with_many_burials_gets_the_row_from_an_owner() {
 
 /// The swap is saved on nodes that are cut off. Its shopper takes its updated context to the other side.
 #[test]
-fn an_edit_with_an_updated_context_does_not_show_before_the_degraded_write_that_gave_it() {
+fn only_a_degraded_read_shows_an_edit_before_the_degraded_write_that_gave_its_context() {
     let (key, mut cluster) = (cart("k"), cluster_of(3));
     let [a, b, _] = cluster.owners(&key).try_into().unwrap();
     let cut_off = &cluster.strangers(&key)[..2];

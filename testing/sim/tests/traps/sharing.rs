@@ -403,6 +403,10 @@ fn a_row_with_very_many_receipts_waits_for_them() {
     cluster.mend_all();
     cluster.run_for(seconds(30));
     assert_eq!(cluster.stored(A, &key).quantity(b"mug"), ADDS);
+    assert_eq!(
+        read_strictly(&mut cluster, A, &key, 3),
+        format!("{ADDS} mug")
+    );
 
     cluster.release();
     let counts_twice = |it: &Cluster| it.stored(A, &key).quantity(b"mug") > ADDS;
