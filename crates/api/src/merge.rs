@@ -61,7 +61,7 @@ impl Merge {
         let merged = self.0.run(&door, rand::random()).await?;
         Ok(Merged {
             token: merged.saved.map(|it| store.receipt(&self.0.cart, &it).0),
-            degraded: merged.degraded,
+            degraded: merged.degraded || merged.has_left_lines,
         })
     }
 }

@@ -170,6 +170,11 @@ impl Attempt {
         (self.held.as_ref()).is_some_and(|held| !matches!(held.standing, Standing::Proposed(_)))
     }
 
+    /// Whether it has set out to move any of these dots of the guest's.
+    pub fn claims_any_of(&self, dots: &Row) -> bool {
+        (self.held.as_ref()).is_some_and(|held| meet(&held.claim.dots, dots))
+    }
+
     /// The delta that takes the attempt's claim back, if it has one to take back. It must not be saved once a graft has been sent.
     pub fn withdrawal(&self) -> Row {
         let own = self

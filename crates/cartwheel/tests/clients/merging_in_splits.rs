@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use cartwheel_harness::{Cluster, Spec};
 use serde_json::{Value, json};
 
-use crate::{BINARY, NODE, assert_has, redis};
+use crate::{BINARY, NODE, assert_has, redis, three_nodes};
 
 fn six_nodes() -> Result<Cluster> {
     let mut cluster = Cluster::start(Spec {
@@ -193,7 +193,10 @@ fn max_on_the_large_side_leaves_the_guest_its_line_once_the_cut_is_noticed() -> 
     cluster.wait_for("a login to leave the mugs", |_| {
         redis.say("HSET guest mug 3")?;
         let reply = redis.say("CART.MERGE ada guest MAX")?;
-        ensure!(reply.starts_with("[:0 ") && redis.say("HGET guest mug")? == "3");
+        ensure!(reply.starts_with("[:1 ") && redis.say("HGET guest mug")? == "3");
+        // Nothing else degrades a merge on this side.
+        ensure!(redis.say("CART.MERGE bob guest")?.starts_with("[:0 "));
+        redis.call("CART.GET ada STRICT")?;
         Ok(())
     })
 }
@@ -208,4 +211,82 @@ fn max_on_the_large_side_leaves_the_guest_its_line_as_a_cut_begins() -> Result<(
     redis.call("CART.MERGE ada guest MAX")?;
     assert_eq!(redis.say("HGETALL guest")?, "[mug 3]");
     Ok(())
+}
+
+/// One owner of every cart is stopped.
+fn without_the_west() -> Result<Cluster> {
+    let mut cluster = three_nodes()?;
+    cluster.settle()?;
+    cluster.stop("west-1")?;
+    Ok(cluster)
+}
+
+#[test]
+fn a_merge_that_leaves_a_line_with_the_guest_says_that_it_is_degraded() -> Result<()> {
+    let cluster = without_the_west()?;
+    let mut redis = redis(&cluster)?;
+    let cases = [
+        ("MAX", 1, "[mug 2]"),
+        ("PLAIN 1 mug", 1, "[mug 2]"),
+        ("PLAIN 1 pen", 0, "[]"),
+        ("ITEMS 1 pen MAX", 0, "[mug 2]"),
+    ];
+    for (case, (terms, degraded, left)) in cases.into_iter().enumerate() {
+        redis.call(&format!("HSET ada{case} mug 3"))?;
+        redis.call(&format!("HSET guest{case} mug 2 pen 1"))?;
+        let reply = redis.say(&format!("CART.MERGE ada{case} guest{case} {terms}"))?;
+        assert_eq!(redis.say(&format!("HGETALL guest{case}"))?, left, "{terms}");
+        assert_has(reply, &format!("[:{degraded} "));
+    }
+    Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Gives the cluster after a login that has left the mugs with the guest.
+    fn after_a_login() -> Result<Cluster> {
+        let cluster = without_the_west()?;
+        let mut redis = redis(&cluster)?;
+        redis.call("HSET ada mug 3")?;
+        redis.call("HSET guest mug 2")?;
+        redis.call("CART.MERGE ada guest ID first MAX")?;
+        Ok(cluster)
+    }
+
+    #[test]
+    #[should_panic = "bought mugs are back"]
+    fn the_next_login_brings_back_nothing_that_was_merged_with_an_owner_down() {
+        let cluster = after_a_login().unwrap();
+        let mut redis = redis(&cluster).unwrap();
+        assert_eq!(redis.say("DEL ada").unwrap(), ":1");
+        let next = "CART.MERGE ada guest ID next MAX";
+        redis.call(next).unwrap();
+        let cart = redis.say("HGETALL ada").unwrap();
+        assert_ne!(cart, "[mug 2]", "bought mugs are back");
+    }
+
+    #[test]
+    #[should_panic = "a strict merge is degraded"]
+    fn a_strict_merge_leaves_no_line_with_the_guest() {
+        let cluster = after_a_login().unwrap();
+        let mut redis = redis(&cluster).unwrap();
+        redis.call("HSET other mug 2").unwrap();
+        let reply = redis.say("CART.MERGE ada other STRICT MAX").unwrap();
+        assert!(!reply.starts_with("[:1 "), "a strict merge is degraded");
+    }
+
+    #[test]
+    #[should_panic = "the retry hides that a line was left"]
+    fn the_retry_of_a_merge_that_left_a_line_says_that_it_is_degraded() {
+        let cluster = after_a_login().unwrap();
+        let mut redis = redis(&cluster).unwrap();
+        let retry = "CART.MERGE ada guest ID first MAX";
+        let says_whole = redis.say(retry).unwrap().starts_with("[:0 ");
+        let is_left = redis.say("HGET guest mug").unwrap() == "2";
+        assert!(
+            !(says_whole && is_left),
+            "the retry hides that a line was left"
+        );
+    }
 }

@@ -90,6 +90,8 @@ pub struct Merged {
     pub saved: Option<Saved>,
     /// Whether a read of the guest's cart, or one of the writes, was degraded.
     pub degraded: bool,
+    /// Whether a line that this attempt had claimed has stayed with the guest.
+    pub has_left_lines: bool,
 }
 
 /// The two carts of a merge, as they were read.
@@ -110,6 +112,7 @@ struct Move<Permit> {
     clearing: Row,
     /// The clearing leaves no line that the guest had when the attempt began.
     empties: bool,
+    leaves_claimed_lines: bool,
     _permit: Permit,
 }
 
@@ -154,6 +157,7 @@ impl Merge {
         let mut merged = Merged {
             saved: None,
             degraded: attempt.is_degraded,
+            has_left_lines: planned.leaves_claimed_lines,
         };
         if !planned.graft.is_empty() {
             let mut saved = holds
@@ -265,6 +269,7 @@ impl Merge {
                     let left = expiry::dots_of_lines(&stored.merge(&clearing).hiding_moves());
                     return Ok(Move {
                         empties: self.terms.items.is_none() && left.without(first_lines) == left,
+                        leaves_claimed_lines: attempt.claims_any_of(&left),
                         graft,
                         stamp: shopper.and_then(|it| it.moment.stamping(Some(&it.decoded), None)),
                         clearing,
