@@ -72,7 +72,6 @@ impl Peers {
     /// would only keep it so.
     pub fn is_congested(&self) -> bool {
         self.channel.is_congested(self.now)
-            || self.is_strained()
             || self.now < self.rejoins_until
             || (self.is_large() && self.now < self.list_grows_until + REJOIN)
     }
