@@ -268,6 +268,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Wrong answers
 
+- [The feed calls an expiry from before the upgrade a delete](bug-old-expiry-passes-for-a-delete.md) (open): old rows have no epitaph.
 - [A removal behind a slow link lost its `expires_in`](bug-slow-removal-drops-its-lifetime.md) (fixed): a slow read passed for a repeat.
 - [An export held carts that had never existed](bug-export-mixes-two-reads.md) (fixed): it laid one read over another.
 - [A renewal that saw no cart cost the cart its deadline](bug-blind-renewal-shakes-a-deadline.md) (fixed).

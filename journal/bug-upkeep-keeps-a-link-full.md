@@ -13,7 +13,7 @@ We made a small case, with ten of 30 nodes behind 8 kB/s, and counted what was s
    Now no notice waits for over 15 s in which its keeper is not away.
 2. **Pings bred.** A node checked on members that a ping or a pong named as unreachable. If it could reach them, each pong named 16 more. Nodes that reach both sides of any cut did this, with no thin link:
    36 nodes sent 226 pings a second each. A node now has 16 such checks, and earns one more with each of its random pings.
-3. **Upkeep ignored the link.** A node of a large cluster is now *strained* once four or more peers have kept relapsing, or answering only by a slow stream, for at least 15 s. It then sends an eighth of its pings and glances, and makes no rounds of all members.
+3. **Upkeep ignored the link.** A node of a large cluster is now *strained* once four or more peers have kept relapsing, or answering only by a slow stream, for at least 15 s. It then sends an eighth of its pings and glances.
    Its peers that answer no datagram share one probe a second. Each that comes back earns two more, so a heal is still found within 2 s.
 4. **A sweep needs pongs, which went only by datagram.** A member that is in a sweep's way, and answers only by stream, is now pinged by stream, and answers so.
 
@@ -25,6 +25,8 @@ We made a small case, with ten of 30 nodes behind 8 kB/s, and counted what was s
 
 **Wrong guesses.** We took the load on the link for the whole cause, and built the third fix first. We then counted only relapses of the channel, and next only pongs after a loss. Neither is seen once streams have been timed, and every ping is dropped.
 
+Strain at first also stopped a write's search for nodes. Independent testing by a model, of this fix, let a link flap and then cut pairs of nodes off. Their writes went unanswered for over 40 s. Requests now ignore strain, and that case saves all 136 adds. The table is from before this change.
+
 ## Tests
 
 - `thirty_nodes_settle_across_a_thin_link_with_a_short_queue` and `thirty_nodes_settle_across_a_thin_link_with_a_long_queue`
@@ -34,7 +36,7 @@ We made a small case, with ten of 30 nodes behind 8 kB/s, and counted what was s
 
 ## Cost
 
-Strain lasts for up to a minute after its cause. Meanwhile a node is slower to call an idle member unreachable, the first degraded write of a new cut can take 2.8 s, and one repair of each pair may come eight intervals after the last.
+Strain lasts for up to a minute after its cause. Meanwhile a node is slower to call an idle member unreachable, and one repair of each pair may come eight intervals after the last.
 If only a few of many silent peers come back, and they say nothing, finding them takes up to a second for each that is silent. Until then their reads can miss this node's degraded writes.
 
 ## What is left

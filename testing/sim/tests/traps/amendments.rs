@@ -336,6 +336,11 @@ fn a_carts_first_adds_share_the_deadline_that_one_of_them_brings() {
             "cart {round} has no deadline"
         );
     }
+    cluster.run_for(seconds(1001));
+    for round in 0..180 {
+        let shown = crate::merges::read(&mut cluster, 0, &format!("k{round}")).decoded;
+        assert_eq!(shown.key_type(), None, "cart {round} has outlived it");
+    }
 }
 
 /// The hat copies the birth of the pen, which is about to be amended.

@@ -81,6 +81,23 @@ fn nodes_that_have_slowed_their_upkeep_know_of_a_heal_within_two_seconds() {
     assert_eq!(silent(&cluster), 0);
 }
 
+#[test]
+fn two_nodes_that_have_slowed_their_upkeep_find_each_other_for_a_write() {
+    let (mut cluster, faults) = behind_a_thin_link(40);
+    cluster.run_for(seconds(60));
+    faults.into_iter().for_each(|it| cluster.mend_link(it));
+    let far = Vec::from_iter(cluster.hosts().filter(|it| cluster.dc(*it) == 2));
+    far.chunks(2).for_each(|pair| _ = cluster.isolate(pair));
+    cluster.run_for(seconds(2));
+    let begin = |host: &Host| cluster.begin(*host, &cart(&format!("k{host}")), add("pen", 1));
+    let writes = Vec::from_iter(far.iter().map(begin));
+    cluster.run_for(seconds(10));
+    for write in writes {
+        let answer = cluster.says(write);
+        assert!(answer.starts_with("saved"), "{answer}");
+    }
+}
+
 /// Each side names the other's nodes as unreachable. The nodes in between check on those, whose pongs name the first side's.
 #[test]
 fn nodes_that_reach_both_sides_of_a_cut_start_no_storm_of_pings() {
