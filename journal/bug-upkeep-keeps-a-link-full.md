@@ -32,6 +32,7 @@ Strain at first also stopped a write's search for nodes. Independent testing by 
 - `thirty_nodes_settle_across_a_thin_link_with_a_short_queue` and `thirty_nodes_settle_across_a_thin_link_with_a_long_queue`
 - `nodes_that_reach_both_sides_of_a_cut_start_no_storm_of_pings`
 - `nodes_ping_less_across_a_link_that_stays_full` and `nodes_that_have_slowed_their_upkeep_know_of_a_heal_within_two_seconds`
+- `two_nodes_that_have_slowed_their_upkeep_find_each_other_for_a_write`. With the cut at the very moment that the link clears, it is an expected failure
 - `a_cart_is_swept_although_streams_leave_no_room_for_datagrams`
 
 ## Cost
@@ -41,7 +42,7 @@ If only a few of many silent peers come back, and they say nothing, finding them
 
 ## What is left
 
-Seed 1000000000006, with 120 nodes and several thin links, is still expected not to settle. In its first 30 s its nodes give 30 MB to their streams, and what a stream has taken cannot be taken back.
+Seed 1000000000006, with 120 nodes and several thin links, did not settle after these fixes. It does since other changes, perhaps by luck. In its first 30 s its nodes give 30 MB to their streams, and what a stream has taken cannot be taken back.
 Its silent pairs now fall from 7,800 to 130 within 290 s, where the simulator gives up, with 89 partitions still catching up. What fills its links by then is mostly the comparisons of catching up, about ten a second from each node,
 and the member lists that each makes two nodes reconcile. Strain does not slow those yet. `a_large_cluster_has_given_right_answers_across_a_link_that_was_full` checks that seed's history, with its links mended at the end.
 
