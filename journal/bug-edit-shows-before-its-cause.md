@@ -48,7 +48,7 @@ A read that finds one treats it as an unmet token: it asks all owners, and is th
 The removal may never have been saved, and the cart would then be unreadable for good. So this holds only while W members may be out of reach. With fewer, the read would have found a saved request. No sweep is needed.
 The first try went by the failure detector, which had not noticed the cut yet. A cluster of up to 25 now asks its members.
 
-It costs two bytes in a degraded context, and a few in the row. Strict and Redis reads of that cart fail until the heal, or until the line is removed again, and other reads take 120 ms more in simulation, and took up to 2 s on real nodes. If the request was lost, that happens whenever W members are away.
+It costs two bytes in a degraded context, and a few in the row. Strict and Redis reads of that cart fail until the heal, or until the line is removed again, and other reads take 120 ms more in simulation, and took up to 2 s on real nodes. With over 25 members they do not wait, since that took read p99 to 123 ms in the storm of 210 nodes. If the request was lost, that happens whenever W members are away.
 
 `only_a_degraded_read_shows_an_edit_before_the_degraded_write_that_gave_its_context` now passes. It had asked for the request's changes, and asks for a refusal. `an_edit_whose_cause_is_lost_for_good_degrades_no_read` has the other case.
 

@@ -491,9 +491,12 @@ impl Reading {
 
     /// An edit counts as a token of its cause.
     fn has_tokens(&self) -> bool {
+        self.has_its_clients_tokens() && !(self.needs_causes && self.lacks_a_cause())
+    }
+
+    fn has_its_clients_tokens(&self) -> bool {
         let after = &self.read.after;
-        (after.is_empty() || self.merged.as_ref().is_some_and(|row| row.covers(after)))
-            && !(self.needs_causes && self.lacks_a_cause())
+        after.is_empty() || self.merged.as_ref().is_some_and(|row| row.covers(after))
     }
 
     /// What has come so far. It says nothing yet of the replies that are awaited.
@@ -516,6 +519,9 @@ impl Reading {
             has_copy: self.has_copy(),
             awaits_holders: self.poll.awaits_holders(turn.peers),
             has_tokens: self.has_tokens(),
+            lacks_only_a_distant_cause: self.needs_causes
+                && turn.peers.is_large()
+                && self.has_its_clients_tokens(),
             wants_witness: self.wants_clock(turn),
             ..Tally::default()
         }

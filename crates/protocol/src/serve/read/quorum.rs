@@ -47,6 +47,8 @@ pub(crate) struct Tally {
     pub has_copy: bool,
     /// The copies include every write whose token the client sent.
     pub has_tokens: bool,
+    /// It lacks only an edit's cause, in a large cluster. That asks no absent member, so there is nothing to wait for.
+    pub lacks_only_a_distant_cause: bool,
     /// A holder of degraded writes has yet to be heard, or an owner in its place.
     pub awaits_holders: bool,
 
@@ -153,7 +155,8 @@ pub(crate) fn verdict(tally: &Tally) -> Verdict {
             Verdict::Answer
         };
     }
-    let is_as_good_as_it_gets = !expects_news && (tally.has_tokens || tally.age >= TOKEN_PATIENCE);
+    let is_as_good_as_it_gets = !expects_news
+        && (tally.has_tokens || tally.lacks_only_a_distant_cause || tally.age >= TOKEN_PATIENCE);
 
     if can_degrade(tally)
         && (is_as_good_as_it_gets || tally.age >= SLOW_REPLY_PATIENCE || is_out_of_time)
@@ -189,6 +192,7 @@ mod tests {
             r: 2,
             owners: 3,
             has_tokens: true,
+            lacks_only_a_distant_cause: false,
             ..Tally::default()
         };
         let one_vote = Tally {
