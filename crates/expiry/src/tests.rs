@@ -718,3 +718,29 @@ fn an_edit_of_a_cart_that_began_in_a_cut_comes_under_the_deadline_that_it_read()
     assert_eq!(items(&row, 10), ["pen"]);
     assert!(items(&row, 11).is_empty(), "the pen has outlived its cart");
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "the write has expired"]
+    fn a_write_that_knew_nothing_of_a_delete_that_saw_nothing_is_spared() {
+        let nothing = Row::default();
+        let (given, deleted) = (set(&nothing, 2, "ada", Some(10)), delete(&nothing, 3));
+        let far = set_keeping_deadline(&given, 4, "admin").merge(&deleted);
+        assert_eq!(
+            get(&far, 11).as_deref(),
+            Some("admin"),
+            "the write has expired"
+        );
+    }
+
+    #[test]
+    #[should_panic = "the pen has outlived its cart"]
+    fn a_line_from_a_side_that_never_saw_its_cart_expires_with_it() {
+        let nothing = Row::default();
+        let far = expire(&add_line(&nothing, 15, "mug"), 20, 50);
+        let both = far.merge(&add_line(&nothing, 45, "pen"));
+        assert_eq!(items(&both, 90), [""; 0], "the pen has outlived its cart");
+    }
+}

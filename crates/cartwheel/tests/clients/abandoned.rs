@@ -5,13 +5,13 @@ use std::net::{Shutdown, TcpStream};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use cartwheel_harness::Cluster;
 use serde_json::json;
 use socket2::{SockFilter, SockRef};
 
 use crate::resp::Redis;
-use crate::{NODE, assert_has, connect, one_node, redis, three_nodes};
+use crate::{MOST_SET_UPS, NODE, assert_has, connect, one_node, redis, three_nodes};
 
 const OTHERS: [&str; 2] = ["central-1", "west-1"];
 /// How long the clients here wait before they give up. A node that stops for this long knows that it was paused.
@@ -411,8 +411,12 @@ fn a_del_does_not_run_when_the_close_waits_behind_a_full_socket() -> Result<()> 
 /// The node itself runs on. A command's read is held up, and the socket fills behind it.
 #[test]
 fn a_request_behind_which_the_socket_has_filled_runs_only_if_its_client_is_there() -> Result<()> {
-    while !close_behind_full_sockets()? {}
-    Ok(())
+    for _ in 0..MOST_SET_UPS {
+        if close_behind_full_sockets()? {
+            return Ok(());
+        }
+    }
+    bail!("this machine is too slow for the clients to close while their reads are under way")
 }
 
 /// Says whether the clients closed in time for anything to be checked.

@@ -60,6 +60,8 @@ use crate::resp::Redis;
 const BINARY: &str = env!("CARGO_BIN_EXE_cartwheel");
 const NODE: &str = "east-1";
 const PATIENCE: Duration = Duration::from_secs(60);
+/// For a test that must act within some time, and can tell when it was too slow to check anything.
+const MOST_SET_UPS: usize = 20;
 
 /// One node in each of three data centers.
 fn three_nodes() -> Result<Cluster> {

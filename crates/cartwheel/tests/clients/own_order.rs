@@ -2,12 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use cartwheel_harness::{Cluster, Spec};
 use serde_json::{Value, json};
 
 use crate::resp::Redis;
-use crate::{BINARY, NODE, assert_has};
+use crate::{BINARY, MOST_SET_UPS, NODE, assert_has};
 
 /// A cluster, some keys that have the same owners, and a connection to a node that is none of them.
 struct Stage {
@@ -237,12 +237,13 @@ fn hset_is_saved_in_an_outage_on_a_connection_that_has_written_many_keys() -> Re
 
 /// It is sent again only if its check has run out of time, as it may on a busy machine.
 fn add_to_text(redis: &mut Redis) -> Result<String> {
-    loop {
+    for _ in 0..MOST_SET_UPS {
         let (began, reply) = (Instant::now(), redis.say("HINCRBY 0 tv 1")?);
         if reply != "$-1" || began.elapsed() < Duration::from_millis(400) {
             return Ok(reply);
         }
     }
+    bail!("the check of each add ran out of time")
 }
 
 #[test]

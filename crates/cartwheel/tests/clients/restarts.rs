@@ -2,10 +2,10 @@
 
 use std::io::Write;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use cartwheel_harness::{Cluster, Spec};
+use cartwheel_harness::{Cluster, Spec, wait_for};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::json;
@@ -13,26 +13,39 @@ use serde_json::json;
 use crate::redirects::cluster_port;
 use crate::redis::slots;
 use crate::resp::Redis;
-use crate::{BINARY, NODE, assert_has, connect, redis, three_nodes};
+use crate::{BINARY, NODE, PATIENCE, assert_has, connect, redis, three_nodes};
 
 /// Returns once the node has taken notice.
 fn tell_to_stop(cluster: &Cluster) -> Result<()> {
     let node = cluster.node(NODE);
     kill(Pid::from_raw(node.process()?.id() as i32), Signal::SIGTERM)?;
-    while connect(node.redis_addr).is_ok() {}
-    Ok(())
+    wait_for("its port to close", PATIENCE, || {
+        ensure!(connect(node.redis_addr).is_err());
+        Ok(())
+    })
 }
 
+/// How soon the neighbour knows is left to the simulator's `a_neighbour_knows_of_closed_ports_from_the_first_word_to_the_last`.
 #[test]
 fn a_stopping_node_is_in_no_slot_map_once_its_port_has_closed() -> Result<()> {
     let cluster = Cluster::start(Spec::new(BINARY))?;
     let mut neighbour = Redis::connect(cluster.node("east-2").redis_addr)?;
     let address = cluster_port(&cluster, NODE).to_string();
-    assert!(slots(&mut neighbour)?.contains(&address));
+    wait_for("a map that has the node", PATIENCE, || {
+        ensure!(slots(&mut neighbour)?.contains(&address));
+        Ok(())
+    })?;
     // A request that never ends keeps the node running, and answering its peers.
     let mut request = connect(cluster.node(NODE).http_addr)?;
     request.write_all(b"POST /v1/carts/k HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\nContent-Length: 9\r\n\r\n")?;
+    let told = Instant::now();
     tell_to_stop(&cluster)?;
+    assert!(
+        told.elapsed() >= Duration::from_millis(300),
+        "it gave its neighbours no time"
+    );
+    // The neighbour asks every member for this, and so has by then read what they had sent it.
+    cluster.client("east-2").get("/v1/admin/overview")?.json()?;
     assert!(!slots(&mut neighbour)?.contains(&address));
     Ok(())
 }

@@ -445,8 +445,12 @@ fn an_import_that_is_paused_while_it_waits_for_redis_goes_on() -> Result<()> {
 fn an_import_that_was_paused_does_not_take_the_pause_for_quiet() -> Result<()> {
     let cluster = one_node(&[])?;
     let (_server, mut real) = real_redis(&cluster)?;
-    let mut round = 0;
+    let (mut round, mut misses) = (0, 0);
     while round < 3 {
+        ensure!(
+            misses < crate::MOST_SET_UPS,
+            "this machine is too slow to pause the import in time"
+        );
         let mut import = Running::start(&cluster, &["import", &url_of(&real)?, "--follow"])?;
         import.wait_until_it_says("Ready to switch")?;
         let (pid, told) = (Pid::from_raw(import.0.id() as i32), Instant::now());
@@ -462,6 +466,7 @@ fn an_import_that_was_paused_does_not_take_the_pause_for_quiet() -> Result<()> {
         let [ours, theirs] = [&mut redis(&cluster)?, &mut real].map(|it| it.say("HGET cart mug"));
         assert!(ours? == theirs? || !was_in_time, "round {round}");
         round += u8::from(was_in_time);
+        misses += usize::from(!was_in_time);
     }
     Ok(())
 }

@@ -448,3 +448,21 @@ fn two_backups_at_once_are_both_made() -> Result<()> {
     }
     Ok(())
 }
+
+mod known_issues {
+    use super::*;
+
+    /// It is waited for if the cut cannot do without it, as when another is late too. So one backup might not show this.
+    #[test]
+    #[should_panic = "a healthy node has no copy"]
+    fn every_backup_has_a_copy_of_a_node_that_is_only_slow() {
+        let shop = Shop::open().unwrap();
+        shop.delay_orders_to(&["west-1".into()], 500).unwrap();
+        for name in 0..20 {
+            let backup = cartwheel(&shop.cluster, &format!("backup {name} --json")).output();
+            let said: Value = serde_json::from_slice(&backup.unwrap().stdout).unwrap();
+            let missing = said["coverage"]["missing"].as_array().unwrap();
+            assert!(missing.is_empty(), "a healthy node has no copy: {said}");
+        }
+    }
+}

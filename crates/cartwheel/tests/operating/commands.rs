@@ -354,22 +354,41 @@ fn repair_returns_once_the_owners_agree() -> Result<()> {
         Ok(())
     })?;
     (0..100).try_for_each(|key| client.add(&key.to_string(), "mug", 1)?.json().map(drop))?;
+    // These take minutes under the cap.
+    for key in 0..40 {
+        let noise = Vec::from_iter((0..4000).map(|_| rand::random::<u8>()));
+        client
+            .send("PUT", &format!("/v1/objects/{key}"), &[], &noise)?
+            .json()?;
+    }
     cluster.heal()?;
     assert!(expect_carts_on_all_owners(&cluster).is_err());
+    cluster.wait_for("the west to take orders", |cluster| {
+        cartwheel(cluster, "pacing --link-cap 1024").text()
+    })?;
+    // The cap is lifted only once the command reports progress, so that rows are left to be mended while it counts.
+    let mut command = cartwheel(&cluster, "repair --json");
+    let mut repair = command
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()?;
+    _ = repair.stderr.as_mut().unwrap().read(&mut [0])?;
     cluster.wait_for("the west to take the order", |cluster| {
         cartwheel(cluster, "pacing --link-cap 100MB")
             .text()
             .map(drop)
     })?;
-    let repair = cartwheel(&cluster, "repair").json()?;
+    let repair = repair.wait_with_output()?;
+    assert!(repair.status.success(), "{repair:?}");
+    let repair: Value = serde_json::from_slice(&repair.stdout)?;
     assert!(
-        repair["nodes"] == 3 && repair["rows_mended"].is_u64(),
+        repair["nodes"] == 3 && repair["rows_mended"].as_u64() > Some(0),
         "{repair}"
     );
     let mended = cluster
         .client("west-1")
         .metric("cartwheel_rows_mended_total", &[])?;
-    assert!(mended >= 100.0, "{mended}");
+    assert!(mended >= 140.0, "{mended}");
     expect_carts_on_all_owners(&cluster)
 }
 

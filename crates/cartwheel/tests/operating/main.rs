@@ -113,8 +113,11 @@ fn back_up_all_but<T>(
         ensure!(output.status.success() == (coverage["covers"] != "some_writes"));
         let was_late = |name: &String| said["copies"][name].to_string().contains("answer in time");
         ensure!(!slow.is_some_and(was_late), "{said}");
-        if !cluster.names_except(absent).iter().any(was_late) {
-            ensure!(coverage["missing"] == Value::from(absent), "{said}");
+        let mut missing = cluster.names();
+        missing.retain(|name| absent.contains(&&**name) || was_late(name));
+        missing.sort();
+        ensure!(coverage["missing"] == Value::from(&*missing), "{said}");
+        if missing.len() == absent.len() {
             return Ok((coverage.clone(), noted));
         }
         std::fs::remove_dir_all(folder)?;

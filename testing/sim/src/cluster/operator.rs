@@ -144,6 +144,16 @@ impl Cluster {
         self.start(host);
     }
 
+    /// What `cartwheel repair` does to each node.
+    pub fn order_repair(&mut self, host: Host) {
+        self.drive(host, |node, _| node.start_repair());
+    }
+
+    /// What a node's front doors tell it as it starts, and when it is told to stop.
+    pub fn set_ports(&mut self, host: Host, ports: cartwheel_protocol::Ports) {
+        self.drive(host, |node, now| node.set_ports(now, ports));
+    }
+
     /// Tells `via` that `host` is to leave. Says whether it took the order.
     pub fn leave(&mut self, host: Host, via: Host) -> bool {
         let is_taken = self.order(host, Standing::Leaving, via);

@@ -250,15 +250,6 @@ fn a_node_that_is_cut_off_comes_to_refuse_writes_before_its_clients_resend_them(
         if !is_one_way {
             cluster.cut(&[b, c], &[a]);
         }
-        // A silence begins when a peer is first asked, which for the farther one is up to a random ping.
-        cluster.submit(
-            a,
-            &key,
-            cartwheel_checker::Request::Read(cartwheel_checker::Read {
-                r: 3,
-                ..Default::default()
-            }),
-        );
         for limit in [if is_one_way { 9 } else { 5 }, 2] {
             let write = cluster.begin(a, &key, add("mug", 1));
             cluster.run_for(seconds(limit));

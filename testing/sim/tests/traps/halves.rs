@@ -148,6 +148,11 @@ fn a_fallback_does_not_spread_half_of_a_request() {
 /// has seen neither. So does the read that it builds on, if there is an edit in between.
 #[test]
 fn a_removal_ends_the_older_versions_of_its_line_where_they_turn_up_later() {
+    // Until a node has called the roll, a write that needs it may be late.
+    remove_a_line_with_older_versions(|cluster| cluster.run_for(seconds(2)));
+}
+
+fn remove_a_line_with_older_versions(after_a_start: impl Fn(&mut Cluster)) {
     for has_edit_between in [false, true] {
         let (key, mut cluster) = (cart("k"), cluster_of(1));
         let on_c = |write| Write { w: 1, ..write };
@@ -166,8 +171,7 @@ fn a_removal_ends_the_older_versions_of_its_line_where_they_turn_up_later() {
             cluster.wipe(C);
             cluster.mend_all();
             cluster.start(A);
-            // Until it has called the roll, a write that needs it may be late.
-            cluster.run_for(seconds(2));
+            after_a_start(&mut cluster);
             cluster.save(B, &key, remove(seen, "mug"));
         } else {
             cluster.save(C, &key, on_c(remove(seen, "mug")));
@@ -267,4 +271,12 @@ fn an_edit_whose_cause_is_lost_for_good_degrades_no_read() {
     cluster.save(A, &key, set(seen, "pen", 7));
     assert!(cluster.stored(A, &key).lacks_a_cause());
     assert_eq!(cluster.shows(B, &key), "1 mug, 7 pen");
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic = "were healthy"]
+    fn a_removal_that_needs_a_node_which_has_just_started_on_an_empty_disk_is_saved_in_time() {
+        super::remove_a_line_with_older_versions(|_| {});
+    }
 }

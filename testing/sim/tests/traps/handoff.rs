@@ -369,6 +369,34 @@ fn a_replica_that_is_behind_is_walked_by_one_peer_at_a_time() {
     }
 }
 
+/// In the story above, pulls may leave nothing to walk. Here an order makes both walks due while they are still at work.
+#[test]
+fn a_replica_that_is_told_to_repair_walks_one_peer_at_a_time() {
+    let (mut cluster, [a, b, behind]) = crate::three();
+    cluster.run_for(seconds(5));
+    cluster.isolate(&[behind]);
+    cluster.run_for(seconds(10));
+    for number in 0..10_000 {
+        cluster.begin(a, &cart(&number.to_string()), add("mug", 1));
+        cluster.run_for(millis(1));
+    }
+    let walks = [a, b].map(|peer| {
+        cluster.count_if_any(move |item| {
+            item.from == behind && item.to == peer && item.perhaps().walks_tree()
+        })
+    });
+    let pulls = [a, b].map(|peer| {
+        cluster.count(move |item| item.from == behind && item.to == peer && item.pulls_rows())
+    });
+    cluster.mend_all();
+    assert!(cluster.run_until(seconds(10), |_| pulls.iter().all(|it| it.get() > 0)));
+    cluster.order_repair(behind);
+    cluster.run_for(millis(450));
+    let walked = walks.iter().filter(|it| it.get() > 0).count();
+    assert_eq!(walked, 1, "it has walked the trees of {walked} peers");
+    cluster.finish();
+}
+
 /// Hints begin at 120 partitions a second in a cluster of this size, which is 30 for each of its four nodes.
 #[test]
 fn a_leaver_is_not_held_to_the_pace_of_hints() {

@@ -192,6 +192,10 @@ fn a_revert_whose_only_witness_has_restarted_loses_no_write() {
 /// The write is on three nodes, of which one has just stopped voting.
 #[test]
 fn a_late_witness_to_a_revert_undoes_no_write_that_is_under_way() {
+    write_as_a_late_witness_speaks("saved (degraded)");
+}
+
+fn write_as_a_late_witness_speaks(answer: &str) {
     let key = cart("k");
     let mut cluster = revert_with_one_witness(|_| {}, |cluster| _ = cluster.isolate(&[B]));
     let seen = cluster.read(A, &key);
@@ -211,7 +215,7 @@ fn a_late_witness_to_a_revert_undoes_no_write_that_is_under_way() {
             cluster.says(write).as_str(),
             cluster.counters().get("reverts")
         ),
-        ("saved (degraded)", 1)
+        (answer, 1)
     );
     cluster.finish();
     assert_eq!(cluster.shows(A, &key), "1 mug, 5 pen");
@@ -731,4 +735,14 @@ fn nodes_that_restart_behind_slow_streams_do_not_keep_making_each_other_catch_up
     // The last message from before a restart came at 13.4 s.
     assert!(doubts[149] > 0);
     assert_eq!(doubts[149], doubts[449], "the doubts went on");
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "saved (degraded)"]
+    fn a_late_witness_to_a_revert_degrades_no_write_that_is_on_every_owner() {
+        write_as_a_late_witness_speaks("saved");
+    }
 }

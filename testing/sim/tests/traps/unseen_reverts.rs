@@ -1069,4 +1069,16 @@ mod known_issues {
     fn a_reverted_node_that_waits_for_a_slow_witness_answers_an_add_within_700_ms() {
         add_beside_a_slow_witness(millis(700));
     }
+
+    #[test]
+    #[should_panic = "a dot was used twice"]
+    fn a_node_that_is_reverted_together_with_its_witness_stores_no_dot_twice() {
+        let key = cart("k");
+        let mut cluster = revert_a_data_center(&key, Revert::ClockGoesBack, |_| {});
+        let owner = cluster.owners(&key)[0];
+        let tv = answer_to(&mut cluster, owner, &key, add("tv", 1));
+        assert_nothing_is_lost(&mut cluster, &key, &tv);
+        let collisions = cluster.counters().get("dot_collisions");
+        assert_eq!(collisions, 0, "a dot was used twice");
+    }
 }
