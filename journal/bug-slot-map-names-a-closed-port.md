@@ -17,4 +17,6 @@ No `MOVED` announces the stop. ioredis would [half close its connection](bug-ior
 
 **What is left.** A stopping node refuses the commands that it cannot start within 2 to 4 s. It has 10 s to stop, and a pipeline can be of any length, so a longer wait would only move the line. To close without an answer makes stock clients send their adds twice.
 
-**Test.** `a_stopping_node_is_in_no_slot_map_once_its_port_has_closed`. None covers the start.
+The word and the pong are two datagrams. If the word is lost or overtaken, the node is in the map until the next one comes. A flag in the pong itself would cure that, and was not built.
+
+**Tests.** `a_stopping_node_is_in_no_slot_map_once_its_port_has_closed`, and `a_neighbour_knows_of_closed_ports_from_the_first_word_to_the_last` for how soon.
