@@ -29,7 +29,7 @@ The story of replaced owners at a heal runs 200 seeds again, where it ran ten. A
 
 A node that is cut off refuses its first write in time with no read before it, under each of 81 seeds.
 `repair` must again report mended rows: its test lifts the link's cap only once the command is at work, with minutes of rows left.
-The count of walks passed with none, since pulls come first. A new story orders a repair while they are under way, and catches `repairs-do-not-take-turns`.
+The count of walks passed with none, since pulls come first. A new story orders a repair and counts its comparisons, and so catches `repairs-do-not-take-turns`.
 
 **Not restored.** The probes to a data center that is cut off, and a story that counts repeats only after 30 s.
 The exhaustive models of twins and chains, and the unit tests of the old verdict on a write: the code that they ran is gone, and only stories and planted bugs cover its successors.

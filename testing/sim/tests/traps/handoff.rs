@@ -369,31 +369,18 @@ fn a_replica_that_is_behind_is_walked_by_one_peer_at_a_time() {
     }
 }
 
-/// In the story above, pulls may leave nothing to walk. Here an order makes both walks due while they are still at work.
+/// In the story above, pulls may leave nothing to walk. An order makes both turns due at once, whatever differs.
 #[test]
-fn a_replica_that_is_told_to_repair_walks_one_peer_at_a_time() {
-    let (mut cluster, [a, b, behind]) = crate::three();
-    cluster.run_for(seconds(5));
-    cluster.isolate(&[behind]);
-    cluster.run_for(seconds(10));
-    for number in 0..10_000 {
-        cluster.begin(a, &cart(&number.to_string()), add("mug", 1));
-        cluster.run_for(millis(1));
-    }
-    let walks = [a, b].map(|peer| {
-        cluster.count_if_any(move |item| {
-            item.from == behind && item.to == peer && item.perhaps().walks_tree()
-        })
-    });
-    let pulls = [a, b].map(|peer| {
-        cluster.count(move |item| item.from == behind && item.to == peer && item.pulls_rows())
-    });
-    cluster.mend_all();
-    assert!(cluster.run_until(seconds(10), |_| pulls.iter().all(|it| it.get() > 0)));
-    cluster.order_repair(behind);
+fn a_replica_that_is_told_to_repair_turns_to_one_peer_at_a_time() {
+    let (mut cluster, [host, ..]) = crate::three();
+    cluster.run_for(seconds(15));
+    let turns =
+        cluster.count(move |item| item.from == host && item.is(cartwheel_sim::Kind::Compare));
+    cluster.order_repair(host);
     cluster.run_for(millis(450));
-    let walked = walks.iter().filter(|it| it.get() > 0).count();
-    assert_eq!(walked, 1, "it has walked the trees of {walked} peers");
+    assert_eq!(turns.get(), 1, "it has turned to both peers at once");
+    cluster.run_for(seconds(1));
+    assert_eq!(turns.get(), 2);
     cluster.finish();
 }
 
