@@ -14,7 +14,7 @@ An add that goes round again to amend its stamp dropped its first report if that
 
 ## Fix
 
-An edit's entry tells the home which dots its read had found ended, and the home's copy had not (`Item::Ended`, at level 12). No sift undoes those. An amended add keeps its first report, and is recounted from its first turn.
+An edit's entry tells the home which dots its read had found ended, and the home's copy had not (`Item::Found`, at level 12). No sift undoes those. An amended add keeps its first report, and is recounted from its first turn.
 
 To answer nil whenever a sift undoes an ending was not built. The stories of turns ask for the number there.
 

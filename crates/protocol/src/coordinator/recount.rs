@@ -20,7 +20,7 @@ use super::readers::{Asker, ReadConvoys, Readers};
 use crate::local::Local;
 use crate::message::Id;
 use crate::report::reported_part;
-use crate::serve::{Item, Peers, Reading, Request, Standing, Tag};
+use crate::serve::{Item, Peers, Reading, Request, Standing, Tag, Unanswered};
 use crate::timing::serve::TURNS_PATIENCE;
 use crate::timing::write::{
     ANSWER_WITHIN, CLIENTS_PATIENCE, LATE_RECOUNT, LATE_RECOUNT_UNTIL_AGE, RECOUNT_UNTIL_AGE,
@@ -43,12 +43,15 @@ pub(super) struct Recount {
     pub turn: Option<(NodeId, Id)>,
     /// How many of them have kept a turn so far.
     pub in_turn: u64,
+    /// Keeps their home from handing its turns over.
+    pub _unanswered: Option<Unanswered>,
 }
 
 /// What a [`Recount`] needs of an add's first round, if it has gone round again.
 pub(super) struct Doubt {
     pub turn: Option<(NodeId, Id)>,
     pub objections: Row,
+    pub unanswered: Option<Unanswered>,
 }
 
 /// For adds that have just been saved, and whose first client has waited `since` then. If they are late already, it would gain
@@ -69,8 +72,9 @@ pub(super) fn round_trip(peers: &Peers, owners: &[NodeId], r: usize) -> Duration
     trips.get(r - 1).copied().unwrap_or_default()
 }
 
-/// Call as an edit is sent to its home, which must not sift out the removals that it only repeats.
-pub(super) fn tell_of_endings(local: &mut Local, reading: &Reading) {
+/// Call as an edit is sent to its home, which must not sift out the removals that it only repeats. One that is moving in must also
+/// know the lines that the edit may end.
+pub(super) fn tell_of_read(local: &mut Local, reading: &Reading) {
     if local.settings.level < Level::V12 {
         return;
     }
@@ -80,11 +84,17 @@ pub(super) fn tell_of_endings(local: &mut Local, reading: &Reading) {
         .ring()
         .owners_in(local.dc, local.partition_of(key))
     {
-        let ended = reading.ended_beyond(owner);
-        if !ended.is_empty() && local.peers.link(owner) != Standing::Silent {
+        let [mut news, live] = reading.found_beyond(owner);
+        if live.run_count() > 0
+            && let both = news.merge(&live)
+            && Peers::is_small(key.as_bytes().len() + both.encode().len())
+        {
+            news = both;
+        }
+        if !news.is_empty() && local.peers.link(owner) != Standing::Silent {
             local
                 .peers
-                .send(owner, Item::Ended(key.clone(), ended.into()));
+                .send(owner, Item::Found(key.clone(), news.into()));
         }
     }
 }

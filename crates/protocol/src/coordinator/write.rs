@@ -22,7 +22,7 @@ use crate::serve::{
     self, Done, Errand, Grant, Handover, Holder, Number, Offer, Outcome, Save, Tag, Voter,
 };
 use crate::timing::write::REFUSE_AFTER;
-use crate::{InTurn, Laggards, Refusal, Reply, Saved, Ticket, tally};
+use crate::{InTurn, Laggards, Refusal, Reply, Saved, Ticket, Time, tally};
 
 pub(super) struct Writing {
     convoy: Convoy<Destination, Writer>,
@@ -168,7 +168,7 @@ impl Writing {
             (self.errand).number(&mut local.turn(), &mut desk.wake, only, bytes, ask);
         } else {
             if let Some((_, basis)) = riders[0].turn.as_ref().filter(|_| self.save.is_none()) {
-                recount::tell_of_endings(local, &basis.0.reading);
+                recount::tell_of_read(local, &basis.0.reading);
             }
             let (save, bytes) = self.save.get_or_insert_with(|| {
                 let delta = writers::pack(&route.key, riders);
@@ -209,7 +209,12 @@ impl Writing {
         let (route, now) = (&self.convoy.route, local.now);
         let partition = local.partition_of(&route.key);
         let edit = first.turn.as_ref().filter(|_| first.saved_by.is_none());
-        let until = match local.turn().seek_handover(partition) {
+        // An add that goes round again has had its turn, and the handover may be waiting for its recount.
+        let handover = match self.convoy.riders.iter().any(|it| it.first_doubt.is_some()) {
+            true => Handover::Done(Time::default()),
+            false => local.turn().seek_handover(partition),
+        };
+        let until = match handover {
             Handover::Awaited(asked) if self.errand.put_off(now) => {
                 asked.into_iter().for_each(|it| compare_rings(local, it));
                 now
@@ -429,6 +434,7 @@ impl Writing {
         let doubt = || Doubt {
             turn: turn.map(|add| (home, add)),
             objections: findings.objections.clone(),
+            unanswered: self.errand.unanswered.clone(),
         };
         let mut recounts = Vec::new();
         let (mut again, mut adds, mut in_turn) = (SmallVec::new(), Vec::new(), 0);
@@ -436,21 +442,24 @@ impl Writing {
             let told = reports.pop();
             writer.saved_by = Some(home);
             writer.doubt_dead(&findings.not_dead);
+            let (ticket, wants_report) = (writer.ticket, writer.report);
+            let was_told = writer.first_report.is_some() || writer.first_doubt.is_some();
+            let has_kept_turn = has_had_turn && (turn.is_some() || !wants_report || was_told);
+            local.counters.turns_lost += u64::from(writer.takes_turn && !has_kept_turn);
+            writer.takes_turn &= has_kept_turn;
             if writer.amend(&findings, now, degraded) {
                 local.counters.writes_amended += 1;
-                writer.first_report = told.clone();
-                writer.first_doubt = (is_in_doubt && told.is_some()).then(|| doubt().into());
+                if !was_told {
+                    writer.first_report = told.clone();
+                    writer.first_doubt = (is_in_doubt && wants_report).then(|| doubt().into());
+                }
                 again.push(writer);
                 continue;
             }
-            let (ticket, wants_report) = (writer.ticket, writer.report);
-            let has_kept_turn = has_had_turn && (turn.is_some() || !wants_report);
-            local.counters.turns_lost += u64::from(writer.takes_turn && !has_kept_turn);
-            let kept_turns = u64::from(writer.takes_turn && has_kept_turn);
-            let (was_told, first_doubt) =
-                (writer.first_report.is_some(), writer.first_doubt.take());
+            let (kept_turns, first_doubt) =
+                (u64::from(writer.takes_turn), writer.first_doubt.take());
             let saved = writer.saved(
-                told.as_ref(),
+                told.as_ref().filter(|_| !was_told),
                 degraded,
                 has_usual_w,
                 laggards.clone(),
@@ -476,10 +485,10 @@ impl Writing {
         if !adds.is_empty() {
             recounts.push((doubt(), known, adds, in_turn));
         }
-        for (Doubt { turn, objections }, known, adds, in_turn) in recounts {
+        for (doubt, known, adds, in_turn) in recounts {
             let round_trip = recount::round_trip(&local.peers, &owners, local.settings.r);
             desk.recounts.arriving.push(Recount {
-                objections,
+                objections: doubt.objections,
                 key: convoy.route.key.clone(),
                 known: adds
                     .iter()
@@ -488,8 +497,9 @@ impl Writing {
                     }),
                 adds,
                 fields: fields.clone(),
-                turn,
+                turn: doubt.turn,
                 in_turn,
+                _unanswered: doubt.unanswered,
                 until: recount::deadline(convoy.since, local.now, round_trip),
             });
         }

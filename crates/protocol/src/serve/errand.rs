@@ -24,7 +24,10 @@ use smallvec::SmallVec;
 
 use super::peers::Life;
 use super::route::{Route, is_delayed};
-use super::{Duty, Item, Number, Outcome, Peers, Request, Save, Standing, Tag, Turn, Waiter, Wake};
+use super::{
+    Duty, Item, Number, Outcome, Peers, Request, Save, Standing, Tag, Turn, Unanswered, Waiter,
+    Wake,
+};
 use crate::Time;
 use crate::message::Id;
 use crate::timing::serve::{
@@ -37,6 +40,8 @@ pub(crate) struct Errand {
     /// Such a write waits longer for a home that it has asked for dots. Only those that follow it go elsewhere at once.
     pub is_for_busy_key: bool,
     pub takes_turn: bool,
+    /// Once a keeper has been sent the delta.
+    pub unanswered: Option<Unanswered>,
     /// Such a write does not age while its owners all limp. Hundreds of entries would otherwise take a flood of
     /// writes round the cluster, and leave holders that every read must ask.
     pub is_for_hot_key: bool,
@@ -48,6 +53,8 @@ pub(crate) struct Errand {
     taken: Option<(NodeId, Tag)>,
     /// Where it was saved before, if it is going round again.
     last_home: Option<NodeId>,
+    /// The same, until another keeper has been told that the write is no new one.
+    turn_had_at: Option<NodeId>,
     /// Its age counts from here. That leaves out any wait for a prompt home's credit, which is only overload.
     began: Time,
     /// How long the owners of a hot key have all limped, as of when.
@@ -102,6 +109,7 @@ impl Errand {
         Self {
             is_for_busy_key: false,
             takes_turn: false,
+            unanswered: None,
             is_for_hot_key: false,
             waiter: Waiter {
                 since,
@@ -113,6 +121,7 @@ impl Errand {
             visits: SmallVec::new(),
             taken: None,
             last_home,
+            turn_had_at: last_home,
             began: since,
             limp: (Duration::ZERO, since),
             has_left: false,
@@ -188,6 +197,7 @@ impl Errand {
     fn start_anew(&mut self, peers: &mut Peers) {
         self.end(peers, None, false);
         (self.taken, self.last_home, self.saves) = (None, None, 0);
+        self.unanswered = None;
     }
 
     /// Whether this was its last request, and no other home has been sent the delta.
@@ -259,6 +269,13 @@ impl Errand {
                     || (Peers::is_small(bytes) && turn.peers.link(*it) == Standing::Late))
         });
         if let Some(home) = issuer.or_else(|| self.next_home(turn, bytes, Duty::Untimed)) {
+            if self.is_for_keeper(turn, home)
+                && self.turn_had_at.take_if(|it| *it != home).is_some()
+                && let Some(dots) = save.delta.parcel.open()
+            {
+                let key = save.delta.parcel.key.clone();
+                turn.peers.send(home, Item::Earlier(key, dots.into()));
+            }
             let waited = self.age(turn.now);
             let claim = save.claim.clone().filter(|_| self.saves == 0);
             let request = || {
@@ -345,6 +362,15 @@ impl Errand {
         }
     }
 
+    /// Whether a request to `home` is to say that it takes that for the keeper.
+    fn is_for_keeper(&self, turn: &Turn, home: NodeId) -> bool {
+        self.takes_turn
+            && !self.has_lost_turn
+            && self.saves == 0
+            && turn.hands_turns_over()
+            && turn.keeper_of(self.partition) == Some(home)
+    }
+
     fn visit(
         &mut self,
         turn: &mut Turn,
@@ -363,11 +389,7 @@ impl Errand {
             },
             |(_, tag)| tag,
         );
-        let is_keeper = self.takes_turn
-            && !self.has_lost_turn
-            && self.saves == 0
-            && turn.hands_turns_over()
-            && turn.keeper_of(self.partition) == Some(home);
+        let is_keeper = self.is_for_keeper(turn, home);
         let mut is_save = false;
         let request = || {
             let request = request();
@@ -398,6 +420,9 @@ impl Errand {
         }
         self.rounds = self.rounds.wrapping_add(1);
         (self.has_left, self.is_with_keeper) = (true, is_keeper);
+        if is_keeper && is_save {
+            self.unanswered = Some(turn.peers.keepers.note_delta(home, self.partition));
+        }
         self.saves = self.saves.saturating_add(is_save.into());
         self.visits.retain(|it| it.life == turn.peers.life(it.home));
         let (life, sent) = (turn.peers.life(home), turn.now);

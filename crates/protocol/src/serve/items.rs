@@ -87,8 +87,13 @@ pub(crate) enum Item {
     HandedOver(HandedOver),
     /// "My cluster file has these, which are not the defaults."
     Quorums(super::peers::Quorums),
-    /// "These dots had ended before the edit that follows, which may only repeat that."
-    Ended(Key, Box<Row>),
+    /// "The edit that follows has found this beyond your copy. It may repeat the endings, and end the rest."
+    Found(Key, Box<Row>),
+    /// "The delta that follows is this one, which has had its turn with an earlier keeper."
+    Earlier(Key, Box<Row>),
+    /// "I am handing over, and had your last add at this time. Say if you have answered them all."
+    AreAddsAnswered(Partition, Time),
+    AddsAnswered(Partition, Time),
 }
 
 /// The sender gives no more turns in a partition, and the writes that it gave any are saved.

@@ -1,13 +1,17 @@
 //! How turns pass from one [keeper](super::errand) to the next, as members join and leave.
 //!
-//! Nodes hear of a new ring at different moments. Three rules keep two keepers from giving turns at once:
+//! Nodes hear of a new ring at different moments. Four rules keep two keepers from giving turns at once:
 //!
 //! 1. A write says that it takes its home for the keeper. A home that does not think so turns it back, and the two compare rings.
 //! 2. An entry sends no such write to a new keeper until each former one has **handed over**: it knows its successor, and the writes that
 //!    it has let through are saved. It names the former keepers that it knows of, since the entry may have skipped a ring.
 //! 3. An edit whose read began before that reads again, for the new keeper's copy may lack those writes.
+//! 4. A keeper hands over only once its adds have been answered. An entry may first read an add's line, and no keeper could sift
+//!    its successor's writes out of that.
 //!
 //! An entry asks only when it has a write for the partition, so a join costs the others nothing.
+
+use std::sync::Arc;
 
 use cartwheel_ring::{NodeId, Partition, Ring};
 use smallvec::SmallVec;
@@ -23,6 +27,18 @@ pub(crate) struct Keepers {
     successions: Map<Partition, Succession>,
     /// When each peer was last asked to compare rings.
     compared: Map<NodeId, Time>,
+    /// Each has a clone for every write that is unanswered.
+    unanswered: Map<(NodeId, Partition), Unanswered>,
+}
+
+/// An entry has this from when it sends a delta to a keeper until it has answered.
+#[derive(Clone, Default)]
+pub(crate) struct Unanswered(Arc<()>);
+
+impl Unanswered {
+    fn has_clones(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
 }
 
 #[derive(Default)]
@@ -68,6 +84,15 @@ impl Keepers {
     pub fn forget(&mut self, now: Time) {
         (self.successions).retain(|_, it| now - it.changed < SUCCESSION_LIFE);
         self.compared.retain(|_, at| now - *at < ASK_AGAIN_AFTER);
+        self.unanswered.retain(|_, it| it.has_clones());
+    }
+
+    pub fn note_delta(&mut self, keeper: NodeId, partition: Partition) -> Unanswered {
+        (self.unanswered.entry((keeper, partition)).or_default()).clone()
+    }
+
+    pub fn has_answered_all(&self, keeper: NodeId, partition: Partition) -> bool {
+        !(self.unanswered.get(&(keeper, partition))).is_some_and(Unanswered::has_clones)
     }
 
     pub fn former(&self, partition: Partition) -> &[NodeId] {
@@ -151,6 +176,6 @@ impl Succession {
     }
 }
 
-fn is_hopeful(peers: &Peers, node: NodeId) -> bool {
+pub(super) fn is_hopeful(peers: &Peers, node: NodeId) -> bool {
     peers.link(node) != Standing::Silent && !peers.has_been_late_for(node, TURNS_PATIENCE)
 }

@@ -37,7 +37,7 @@ use self::holdings::Holdings;
 use self::home::{Batches, Handing, Numbering, Saving, Step, Turns};
 pub(crate) use self::inspection::Inspection;
 pub(crate) use self::items::*;
-pub(crate) use self::keepers::{Handover, Keepers};
+pub(crate) use self::keepers::{Handover, Keepers, Unanswered};
 pub(crate) use self::listing::Listing;
 pub(crate) use self::peers::{Duty, Holder, Life, Peers, Standing, Waiter};
 pub(crate) use self::poll::{Outlook, Poll};
@@ -102,12 +102,19 @@ impl Serve {
             Item::Request(tag, Request::SaveInTurn(save)) => {
                 self.admit_as_keeper(turn, (from, tag), Step::Save(save))
             }
-            Item::Ended(key, dots) => self.saving.note_ended(turn, &key, &dots),
+            Item::Found(key, dots) => self.saving.note_found(turn, &key, &dots),
+            Item::Earlier(key, dots) => self.saving.note_earlier(turn, &key, &dots),
             Item::Pass(key, job) => self.turns.pass(from, key, job),
             Item::HandOver(partition, changed) => {
                 (self.handing).ask(turn, &mut self.turns, from, partition, changed)
             }
             Item::HandedOver(word) => turn.hear_of_handover(from, &word),
+            Item::AreAddsAnswered(partition, last) => {
+                if turn.peers.keepers.has_answered_all(from, partition) {
+                    turn.peers.send(from, Item::AddsAnswered(partition, last));
+                }
+            }
+            Item::AddsAnswered(partition, last) => self.handing.excuse(from, partition, last),
 
             Item::Request(tag, Request::Replica(request)) => {
                 (self.replica).receive(turn, &mut self.holdings, from, tag, request)
@@ -150,13 +157,14 @@ impl Serve {
         asker @ (entry, tag): (NodeId, Tag),
         step: Step,
     ) {
-        match self
-            .turns
-            .are_given_here(turn, turn.partition_of(step.key()))
-        {
-            true => self.admit(turn, asker, step),
-            false => turn.peers.reply(entry, tag, Reply::NotTheKeeper),
+        let partition = turn.partition_of(step.key());
+        if !self.turns.are_given_here(turn, partition) {
+            return turn.peers.reply(entry, tag, Reply::NotTheKeeper);
         }
+        if matches!(&step, Step::Save(save) if !save.reported.is_empty()) {
+            self.handing.note_add(turn.now, entry, partition);
+        }
+        self.admit(turn, asker, step)
     }
 
     fn admit(&mut self, turn: &mut Turn, asker: (NodeId, Tag), step: Step) {
@@ -194,7 +202,7 @@ impl Serve {
             }
         }
         self.batches.end_turn(turn, &mut self.saving);
-        self.handing.end_turn(turn, &self.saving);
+        self.handing.end_turn(turn, &mut self.saving);
         self.numbering.end_turn(turn);
         self.holdings.announce(turn);
         turn.peers.sweep(turn.view.present());
@@ -216,6 +224,7 @@ impl Serve {
         self.follow_disk(turn);
         self.holdings.beat(turn);
         turn.peers.keepers.forget(turn.now);
+        self.handing.forget(turn.now);
     }
 
     pub fn note_pause(&mut self, now: Time, paused_for: Duration) {

@@ -82,6 +82,25 @@ fn field(number: u8) -> Field {
     [b'a' + number][..].into()
 }
 
+fn any_job(rng: &mut fastrand::Rng) -> Vec<Order> {
+    let length = rng.choice([1, 1, 1, 2, 3]).unwrap();
+    Vec::from_iter((0..length).map(|_| {
+        let (it, value) = (rng.u8(..2), 100 * rng.u32(1..100));
+        rng.choice([
+            Add(it),
+            Add(it),
+            Add(it),
+            Set(it, value),
+            SetIfAbsent(it, value),
+            Remove(it),
+            Delete,
+            Get(it),
+            Length,
+        ])
+        .unwrap()
+    }))
+}
+
 /// One connection's commands, which run as one job.
 #[derive(Debug)]
 struct Call {
@@ -106,6 +125,8 @@ struct Shop {
     clicks: HashSet<u64>,
     /// The ring changes, so an edit may have to read again.
     is_changing: bool,
+    /// An add may be told no quantity. Its call then has no replies.
+    allows_nil: bool,
 }
 
 impl Call {
@@ -180,6 +201,7 @@ impl Shop {
             asked: BTreeMap::new(),
             clicks: HashSet::new(),
             is_changing: false,
+            allows_nil: false,
         };
         shop.turn_to("k");
         shop
@@ -232,6 +254,10 @@ impl Shop {
                 let call = &mut self.calls[number];
                 let write = match (reply, &call.orders[..]) {
                     (Reply::Found(found), _) => call.work_out(number, &self.key, &found),
+                    (Reply::Saved(saved), [Add(_)]) if saved.known.is_none() && self.allows_nil => {
+                        call.replies = Vec::new();
+                        None
+                    }
                     (Reply::Saved(saved), &[Add(it)]) => {
                         let sum = saved
                             .known
@@ -305,15 +331,15 @@ impl Shop {
 
     /// Also reads what is left.
     fn assert_one_redis(&mut self) {
+        assert!(self.is_one_redis(), "no order explains {:?}", self.calls);
+    }
+
+    fn is_one_redis(&mut self) -> bool {
         self.wait();
         self.send(1, &[Get(0), Get(1), Length]);
         self.wait();
         let all = (1 << self.calls.len()) - 1;
-        assert!(
-            self.has_order(all, Hash::new(), &mut HashSet::new()),
-            "no order explains {:?}",
-            self.calls
-        );
+        self.has_order(all, Hash::new(), &mut HashSet::new())
     }
 
     fn has_order(&self, left: u64, hash: Hash, tried: &mut HashSet<(u64, Hash)>) -> bool {
@@ -333,7 +359,8 @@ impl Shop {
                     let mut hash = hash.clone();
                     let replies =
                         Vec::from_iter(call.orders.iter().map(|it| it.on_redis(&mut hash)));
-                    replies == call.ended.as_ref().unwrap().1
+                    let got = &call.ended.as_ref().unwrap().1;
+                    (replies == *got || (self.allows_nil && got.is_empty()))
                         && self.has_order(left ^ 1 << number, hash, tried)
                 })
     }
@@ -353,22 +380,7 @@ impl Shop {
             let mut rng = fastrand::Rng::with_seed(seed);
             let longest_pause = rng.choice([0, 300, 3000, 30_000]).unwrap();
             for _ in 0..12 {
-                let length = rng.choice([1, 1, 1, 2, 3]).unwrap();
-                let orders = Vec::from_iter((0..length).map(|_| {
-                    let (it, value) = (rng.u8(..2), 100 * rng.u32(1..100));
-                    rng.choice([
-                        Add(it),
-                        Add(it),
-                        Add(it),
-                        Set(it, value),
-                        SetIfAbsent(it, value),
-                        Remove(it),
-                        Delete,
-                        Get(it),
-                        Length,
-                    ])
-                    .unwrap()
-                }));
+                let orders = any_job(&mut rng);
                 self.send(rng.usize(..3), &orders);
                 self.run_for(std::time::Duration::from_micros(rng.u64(..=longest_pause)));
                 meanwhile(self, &mut rng);

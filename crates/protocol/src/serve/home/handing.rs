@@ -4,12 +4,24 @@ use cartwheel_ring::{NodeId, Partition};
 
 use super::{Saving, Turns};
 use crate::message::Id;
+use crate::serve::keepers::is_hopeful;
 use crate::serve::{HandedOver, Item, Turn};
+use crate::timing::serve::{ASK_AGAIN_AFTER, SUCCESSION_LIFE};
 use crate::{Map, Time};
 
-/// The entries that wait. Each has one question for a partition, which lasts no longer than the writes that are being saved.
 #[derive(Default)]
-pub(in crate::serve) struct Handing(Map<(NodeId, Partition), Question>);
+pub(in crate::serve) struct Handing {
+    /// The entries that wait. Each has one question for a partition, which lasts no longer than the writes that are unanswered.
+    questions: Map<(NodeId, Partition), Question>,
+    /// The entries whose adds have lately come here for their turns.
+    adders: Map<Partition, Map<NodeId, Adder>>,
+}
+
+#[derive(Default)]
+struct Adder {
+    last_add: Time,
+    next_question: Time,
+}
 
 struct Question {
     changed: Time,
@@ -33,20 +45,44 @@ impl Handing {
                 changed,
                 unsaved: None,
             };
-            let question = self.0.entry((entry, partition)).or_insert_with(new);
+            let question = self.questions.entry((entry, partition)).or_insert_with(new);
             if question.changed != changed {
                 *question = new();
             }
         }
     }
 
+    pub fn note_add(&mut self, now: Time, entry: NodeId, partition: Partition) {
+        let adders = self.adders.entry(partition).or_default();
+        adders.entry(entry).or_default().last_add = now;
+    }
+
+    /// An entry has answered all its adds, of which the last came then.
+    pub fn excuse(&mut self, entry: NodeId, partition: Partition, last_add: Time) {
+        if let Some(adders) = self.adders.get_mut(&partition)
+            && adders.get(&entry).is_some_and(|it| it.last_add == last_add)
+        {
+            adders.remove(&entry);
+        }
+    }
+
+    pub fn forget(&mut self, now: Time) {
+        self.adders.retain(|_, adders| {
+            adders.retain(|_, it| now - it.last_add < SUCCESSION_LIFE);
+            !adders.is_empty()
+        });
+    }
+
     /// Every write that has been let through must have come to `saving`.
-    pub fn end_turn(&mut self, turn: &mut Turn, saving: &Saving) {
-        self.0.retain(|&(entry, partition), question| {
+    pub fn end_turn(&mut self, turn: &mut Turn, saving: &mut Saving) {
+        self.questions.retain(|&(entry, partition), question| {
             let unsaved =
                 (question.unsaved).get_or_insert_with(|| saving.writes_to(partition).collect());
             unsaved.retain(|it| saving.is_unsaved(*it));
-            if unsaved.is_empty() {
+            let is_done = unsaved.is_empty()
+                && (self.adders.get_mut(&partition))
+                    .is_none_or(|it| have_all_answered(turn, saving, partition, it));
+            if is_done {
                 let word = HandedOver {
                     partition,
                     changed: question.changed,
@@ -55,7 +91,29 @@ impl Handing {
                 };
                 turn.peers.send(entry, Item::HandedOver(word));
             }
-            !unsaved.is_empty()
+            !is_done && turn.keeper_of(partition) != Some(turn.me)
         });
     }
+}
+
+/// Asks those that have not, if that is due. One that is down or late is passed over, and counts its adds as out of turn.
+fn have_all_answered(
+    turn: &mut Turn,
+    saving: &mut Saving,
+    partition: Partition,
+    adders: &mut Map<NodeId, Adder>,
+) -> bool {
+    let awaited = adders.len();
+    adders.retain(|it, _| turn.view.is_present(*it) && is_hopeful(turn.peers, *it));
+    if adders.len() < awaited {
+        saving.stop_sifting(turn, partition);
+    }
+    for (&entry, adder) in adders.iter_mut() {
+        if turn.now >= adder.next_question {
+            adder.next_question = turn.now + ASK_AGAIN_AFTER;
+            (turn.peers).send(entry, Item::AreAddsAnswered(partition, adder.last_add));
+            turn.peers.probe(entry);
+        }
+    }
+    adders.is_empty()
 }

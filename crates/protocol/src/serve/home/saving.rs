@@ -106,7 +106,13 @@ impl Saving {
             };
             (wanted, known)
         });
-        (self.shared.sequels).note(turn, tag.id, key, &row, report.is_some());
+        let sequels = &mut self.shared.sequels;
+        match report.as_ref().filter(|_| findings.known.is_none()) {
+            Some((wanted, _)) => {
+                sequels.note_unreported(turn, key, [(tag.id, &row)], &wanted.fields)
+            }
+            None => sequels.note(turn, tag.id, key, &row, report.is_some()),
+        }
         // If its own copy cannot be read just now, the replicas' doubts will do.
         let copy = turn.store.row(key);
         let mut new_units = Row::default();
@@ -186,21 +192,32 @@ impl Saving {
             .writes
             .get(&batch)
             .filter(|it| it.findings.known.is_none())
+            && let Some((wanted, _)) = &write.report
         {
-            for ((_, tag), row) in parts {
-                (self.shared.sequels).note(turn, tag.id, &write.delta.parcel.key, row, true);
-            }
+            let parts = parts.iter().map(|((_, tag), row)| (tag.id, row));
+            let key = &write.delta.parcel.key;
+            (self.shared.sequels).note_unreported(turn, key, parts, &wanted.fields);
         }
     }
 
-    /// These dots have ended on some other copy.
-    pub fn note_ended(&mut self, turn: &mut Turn, key: &Key, dots: &Row) {
-        self.shared.sequels.note_ended(turn, key, dots);
+    /// An edit has found these dots on other copies.
+    pub fn note_found(&mut self, turn: &mut Turn, key: &Key, dots: &Row) {
+        self.shared.sequels.note_found(turn, key, dots);
+    }
+
+    /// This delta is about to come again.
+    pub fn note_earlier(&mut self, turn: &mut Turn, key: &Key, dots: &Row) {
+        self.shared.sequels.note_earlier(turn, key, dots);
     }
 
     /// `copy`, without the writes that have had their turns here from `add` on.
     pub fn sift(&self, key: &Key, add: Id, copy: &Row) -> Option<Row> {
         Some(self.shared.sequels.sift(key, add, copy)?.row)
+    }
+
+    /// Another node is to give this partition's turns, of which this one will know nothing.
+    pub fn stop_sifting(&mut self, turn: &Turn, partition: Partition) {
+        (self.shared.sequels).forget_keys(|key| turn.partition_of(key) == partition);
     }
 
     /// The entry no longer waits for this write.

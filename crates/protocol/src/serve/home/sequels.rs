@@ -6,11 +6,12 @@
 
 use std::collections::VecDeque;
 
-use cartwheel_causal::{Row, Span};
+use cartwheel_causal::{Field, Row, Span};
 use cartwheel_ring::Key;
 use smallvec::SmallVec;
 
 use crate::message::Id;
+use crate::report::reported_part;
 use crate::serve::Turn;
 use crate::timing::write::ANSWER_WITHIN;
 use crate::{Map, Time};
@@ -37,7 +38,7 @@ struct Latest {
 }
 
 struct Write {
-    /// `None` for the news that dots have ended elsewhere. No sift undoes that, whoever repeats it.
+    /// `None` for the news that dots were made or ended elsewhere. No sift undoes that, whoever repeats it.
     id: Option<Id>,
     key: Key,
     came: Time,
@@ -48,6 +49,8 @@ struct Write {
     ended: Vec<Span>,
     /// For an add, all the dots that the home had seen.
     seen: SmallVec<[Span; 2]>,
+    /// For an add on which the home was not fit to report, its lines as the home had them. For news, the lines that it lacked.
+    lines: Option<Box<Row>>,
 }
 
 /// A copy without the writes from some add on.
@@ -58,33 +61,13 @@ pub(super) struct Sifted {
 }
 
 impl Write {
-    fn runs(&self) -> usize {
-        1 + self.made.len() + self.ended.len() + self.seen.len()
-    }
-}
-
-impl Sequels {
-    /// To be told of each delta as it has its turn, before it is merged.
-    pub fn note(&mut self, turn: &mut Turn, id: Id, key: &Key, delta: &Row, is_add: bool) {
-        self.push(turn, Some(id), key, delta, is_add);
-    }
-
-    pub fn note_ended(&mut self, turn: &mut Turn, key: &Key, dots: &Row) {
-        self.push(turn, None, key, &dots.ended(), false);
-    }
-
-    fn push(&mut self, turn: &mut Turn, id: Option<Id>, key: &Key, delta: &Row, is_add: bool) {
-        let latest = self.latest.get(key).copied();
-        let number = self.forgotten + self.writes.len();
-        let Some(add) = is_add.then_some(number).or(latest.map(|it| it.add)) else {
-            return;
-        };
-        let (own, ended) = (turn.store.row(key).unwrap_or_default(), delta.ended());
-        let write = Write {
+    fn new(came: Time, id: Option<Id>, key: &Key, own: &Row, delta: &Row, is_add: bool) -> Self {
+        let ended = delta.ended();
+        Self {
             id,
             key: key.clone(),
-            came: turn.now,
-            previous: latest.map(|it| it.write),
+            came,
+            previous: None,
             made: delta.live_spans().collect(),
             ended: match ended.is_empty() {
                 true => Vec::new(),
@@ -94,11 +77,79 @@ impl Sequels {
                 true => own.seen().spans().collect(),
                 false => SmallVec::new(),
             },
+            lines: None,
+        }
+    }
+
+    fn runs(&self) -> usize {
+        let lines = self.lines.as_ref().map_or(0, |it| it.run_count());
+        1 + self.made.len() + self.ended.len() + self.seen.len() + lines
+    }
+}
+
+impl Sequels {
+    /// To be told of each delta as it has its turn, before it is merged.
+    pub fn note(&mut self, turn: &mut Turn, id: Id, key: &Key, delta: &Row, is_add: bool) {
+        if is_add || self.latest.contains_key(key) {
+            let own = turn.store.row(key).unwrap_or_default();
+            self.push(
+                Write::new(turn.now, Some(id), key, &own, delta, is_add),
+                is_add,
+            );
+        }
+    }
+
+    /// The same for adds, in order, on which the home is not fit to report. Perhaps no replica is, and a later write may end
+    /// the units that came before them.
+    pub fn note_unreported<'a>(
+        &mut self,
+        turn: &mut Turn,
+        key: &Key,
+        adds: impl IntoIterator<Item = (Id, &'a Row)>,
+        fields: &[Field],
+    ) {
+        let own = turn.store.row(key).unwrap_or_default();
+        let mut own = Row::clone(&own);
+        for (id, delta) in adds {
+            let add = Write {
+                lines: Some(reported_part(&own.hiding_moves(), fields).into()),
+                ..Write::new(turn.now, Some(id), key, &own, delta, true)
+            };
+            self.push(add, true);
+            own = own.merge(delta);
+        }
+    }
+
+    pub fn note_found(&mut self, turn: &mut Turn, key: &Key, dots: &Row) {
+        if self.latest.contains_key(key) {
+            let (own, ended) = (turn.store.row(key).unwrap_or_default(), dots.ended());
+            let news = Write {
+                lines: Some(dots.before(&own.seen().merge(&ended)).into()),
+                ..Write::new(turn.now, None, key, &own, &ended, false)
+            };
+            self.push(news, false);
+        }
+    }
+
+    pub fn note_earlier(&mut self, turn: &mut Turn, key: &Key, dots: &Row) {
+        if self.latest.contains_key(key) {
+            let own = turn.store.row(key).unwrap_or_default();
+            self.push(Write::new(turn.now, None, key, &own, dots, false), false);
+        }
+    }
+
+    fn push(&mut self, mut write: Write, is_add: bool) {
+        let latest = self.latest.get(&write.key).copied();
+        let number = self.forgotten + self.writes.len();
+        let Some(add) = is_add.then_some(number).or(latest.map(|it| it.add)) else {
+            return;
         };
+        let now = write.came;
+        write.previous = latest.map(|it| it.write);
         self.runs += write.runs();
+        (self.latest).insert(write.key.clone(), Latest { write: number, add });
         self.writes.push_back(write);
-        (self.latest).insert(key.clone(), Latest { write: number, add });
-        self.forget(turn.now);
+        self.forget(now);
     }
 
     /// Forgets the writes that no answer can still wait for, and those that there is no room for.
@@ -114,36 +165,52 @@ impl Sequels {
         }
     }
 
+    pub fn forget_keys(&mut self, is_forgotten: impl Fn(&Key) -> bool) {
+        self.latest.retain(|key, _| !is_forgotten(key));
+    }
+
     /// `None` if the add has been forgotten, or if later writes have ended dots and other homes' writes have come too. It is
     /// then unknown who has ended what.
     pub fn sift(&self, key: &Key, add: Id, copy: &Row) -> Option<Sifted> {
         let numbered = |number: usize| self.writes.get(number.checked_sub(self.forgotten)?);
         let last = numbered(self.latest.get(key)?.write);
         let is_in_copy = |span: &&Span| copy.has_seen_any(**span);
-        let (mut made, mut ended, mut elsewhere) = (Vec::new(), Vec::new(), Vec::new());
+        let [mut made, mut ended, mut made_elsewhere, mut elsewhere] = [const { Vec::new() }; 4];
+        let mut found = Vec::new();
         let add = std::iter::successors(last, |it| numbered(it.previous?))
             .take(MOST_LATER_WRITES)
             .inspect(|write| {
-                made.extend(write.made.iter().filter(is_in_copy));
-                match write.id {
-                    Some(_) => ended.extend(write.ended.iter().filter(is_in_copy)),
-                    None => elsewhere.extend(&write.ended),
+                if write.id.is_some() {
+                    made.extend(write.made.iter().filter(is_in_copy));
+                    ended.extend(write.ended.iter().filter(is_in_copy));
+                } else {
+                    made_elsewhere.extend(&write.made);
+                    elsewhere.extend(&write.ended);
+                    found.extend(write.lines.as_deref());
                 }
             })
             .find(|write| write.id == Some(add))?;
 
-        let (made, all_ended) = (Row::killing(made), copy.ended());
+        // An earlier write may have come again since, as a retry or with an amendment.
+        let seen = Row::killing(add.seen.iter().copied());
+        let earlier = seen.merge(&Row::killing(made_elsewhere));
+        let (made, all_ended) = (Row::killing(made).without(&earlier), copy.ended());
         let ended = Row::killing(ended).without(&Row::killing(elsewhere));
         let undone = all_ended.without(&all_ended.without(&ended));
         // What another home's write has ended stays so, even if it is the add itself.
-        let row = copy.before(&made.without(&all_ended).merge(&undone));
-        let had_endings = !undone.is_empty();
+        let mut row = copy.before(&made.without(&all_ended).merge(&undone));
+        let mut known = made.merge(&seen);
+        if let Some(own) = add.lines.as_deref().filter(|_| !undone.is_empty()) {
+            let lines = found.iter().fold(own.clone(), |all, it| all.merge(it));
+            row = row.merge(&lines.before(&lines.seen().without(&undone.without(&made))));
+            known = known.merge(&lines.seen());
+        }
+        // Shadows and times are never live.
+        let may_be_live = |it: Span| it.lane.shadowed().is_none() && !it.lane.holds_a_time();
+        let had_endings = undone.spans().any(may_be_live);
         let has_met_news = || {
             let involved = undone.merge(&Row::killing(row.live_spans()));
-            let known = made.merge(&Row::killing(add.seen.iter().copied()));
-            // Shadows and times are never live.
-            (involved.without(&known).spans())
-                .any(|it| it.lane.shadowed().is_none() && !it.lane.holds_a_time())
+            involved.without(&known).spans().any(may_be_live)
         };
         (!had_endings || !has_met_news()).then_some(Sifted { row, had_endings })
     }

@@ -239,18 +239,24 @@ impl Reading {
             .collect()
     }
 
-    /// The dots that it has found ended, and `node` did not show so.
-    pub fn ended_beyond(&self, node: NodeId) -> Row {
+    /// The dots that it has found ended, and `node` did not show so. Then the live ones that `node` did not show at all.
+    pub fn found_beyond(&self, node: NodeId) -> [Row; 2] {
         let shown = self.answered.iter().find(|it| it.node == node);
         let Some(place) = shown
-            .and_then(|it| it.copy)
+            .and_then(|it| it.copy.or(it.hints))
             .filter(|_| self.copies.len() > 1)
         else {
-            return Row::default();
+            return Default::default();
         };
-        let ended = |page: &Page| Row::decode(&page.row).unwrap_or_default().ended();
-        let all = Row::merge_all(&mut Vec::from_iter(self.copies.iter().map(ended)));
-        all.without(&ended(&self.copies[place]))
+        let decode = |page: &Page| Row::decode(&page.row).unwrap_or_default();
+        let mut rows = Vec::from_iter(self.copies.iter().map(decode));
+        let theirs = rows[place].clone();
+        let all = Row::merge_all(&mut rows);
+        let shown = all.hiding_moves();
+        [
+            all.ended().without(&theirs.ended()),
+            shown.before(&theirs.seen().merge(&shown.ended())),
+        ]
     }
 
     /// To be called when the read ends.

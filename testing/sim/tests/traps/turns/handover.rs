@@ -81,3 +81,95 @@ fn an_edit_stays_with_a_former_keeper_that_is_late_for_a_moment() {
     shop.assert_one_redis();
     assert_eq!(shop.cluster.counters().get("turns_lost"), 0);
 }
+
+/// The other owners are moving in and hold a write, so each add must read its line. The first does so only once the second could have had its turn.
+#[test]
+fn an_add_is_not_told_of_one_that_has_its_turn_with_the_next_keeper() {
+    let mut shop = Shop::new();
+    let [leaver, slow, other] = shop.entries[..].try_into().unwrap();
+    let is_slow = std::rc::Rc::new(std::cell::Cell::new(false));
+    let is_now_slow = is_slow.clone();
+    shop.cluster.hold(move |it| {
+        it.is_background()
+            || (is_now_slow.get() && it.from == slow && it.is(cartwheel_protocol::Kind::Ask))
+    });
+    for owner in shop.cluster.owners_at(leaver, &shop.key) {
+        assert!(owner == leaver || shop.cluster.leave(owner, other));
+    }
+    shop.run_for(seconds(1));
+    let far = shop.cluster.hosts().find(|it| shop.cluster.dc(*it) == 1);
+    shop.entries.extend(far);
+    shop.send(3, &[Add(0)]);
+    shop.wait();
+
+    is_slow.set(true);
+    shop.send(1, &[Add(0)]);
+    shop.run_for(millis(40));
+    assert!(
+        [leaver, slow, other]
+            .iter()
+            .all(|via| shop.cluster.leave(leaver, *via))
+    );
+    shop.send(2, &[Add(0)]);
+    shop.run_for(millis(200));
+    shop.cluster.release();
+    shop.assert_one_redis();
+    assert_eq!(shop.cluster.counters().get("turns_lost"), 0);
+}
+
+/// Nodes come and go in every data center, and any may stall for a moment. Gives the shop as the jobs have ended.
+fn race_as_rings_change(seed: u64) -> Shop {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let mut shop = Shop::of(Shape {
+        audit: false,
+        partitions: 8,
+        ..Shape::default()
+    });
+    shop.turn_to(&format!("k{seed}"));
+    (shop.is_changing, shop.allows_nil) = (true, true);
+    if rng.bool() {
+        shop.send(0, &[Add(0)]);
+        shop.wait();
+    }
+    // Moves take long, so no leaver exits.
+    shop.cluster.hold_if_any(|it| it.perhaps().is_background());
+    let owners = shop.cluster.owners_at(shop.entries[0], &shop.key);
+    let mut moments = Vec::from_iter((0..6).map(|_| rng.i32(-8..16)));
+    let keeper = owners.iter().position(|it| *it == shop.entries[0]).unwrap();
+    moments[keeper] = rng.i32(0..16);
+    let longest_pause = rng.choice([3, 15, 40]).unwrap();
+    for step in -8..16 {
+        for change in (0..6).filter(|it| moments[*it] == step) {
+            match owners.get(change) {
+                _ if rng.u8(..4) == 0 => {}
+                Some(&owner) => _ = shop.cluster.leave(owner, rng.usize(..9)),
+                None => _ = shop.cluster.join(change % 3),
+            }
+        }
+        if step < 0 {
+            shop.run_for(millis(rng.u64(..200)));
+            continue;
+        }
+        let job = if rng.bool() {
+            vec![Add(0)]
+        } else {
+            any_job(&mut rng)
+        };
+        shop.send(rng.usize(..3), &job);
+        let busy = Vec::from_iter((0..9).filter(|_| rng.u8(..5) == 0));
+        busy.iter().for_each(|it| shop.cluster.pause(*it));
+        shop.run_for(millis(rng.u64(..longest_pause)));
+        busy.iter().for_each(|it| shop.cluster.resume(*it));
+        shop.run_for(millis(rng.u64(..3)));
+    }
+    shop.run_for(seconds(2));
+    shop
+}
+
+#[test]
+fn commands_take_turns_while_all_the_owners_of_their_key_change() {
+    for seed in (0..300).chain([515, 1115]) {
+        let mut shop = race_as_rings_change(seed);
+        assert!(shop.is_one_redis(), "seed {seed}: {:?}", shop.calls);
+    }
+}
