@@ -284,6 +284,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A read left out an owner that was in reach](bug-read-leaves-out-an-owner-in-reach.md) (fixed): it compares receipts in pages.
 - [A trim or a pop could be undone](bug-trim-is-undone.md) (fixed): it repeats the removals that it has read.
 - [Adds were told the sums of other turns](bug-adds-are-told-other-sums.md) (fixed): the home takes out the new units, and one tally puts them back.
+- [Adds were told other sums as their key's owners changed](bug-adds-in-a-move-get-other-sums.md) (fixed): six causes, of which the first was a handover that did not wait for answers.
 - [Two shortcuts let a read pass over a holder](bug-reads-pass-over-a-holder.md) (fixed): both are deleted.
 - [A gap in the change log let an old disk vote](bug-gap-in-the-change-log.md) (fixed): a dropped range now takes the batch's own entries.
 - [An owner showed both attempts after fetching from a stand-in](bug-backfill-without-receipts.md) (fixed): no row travels without its receipts.
