@@ -268,6 +268,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Wrong answers
 
+- [`can-stop` relied on full disks](bug-can-stop-relies-on-full-disks.md) (fixed).
 - [The feed calls an expiry from before the upgrade a delete](bug-old-expiry-passes-for-a-delete.md) (open): old rows have no epitaph.
 - [A removal behind a slow link lost its `expires_in`](bug-slow-removal-drops-its-lifetime.md) (fixed): a slow read passed for a repeat.
 - [An export held carts that had never existed](bug-export-mixes-two-reads.md) (fixed): it laid one read over another.
@@ -379,6 +380,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Hangs, crashes and refusals
 
+- [A full owner cannot help to read a cart that is in use](bug-full-owner-fails-reads.md) (open).
 - [`upgrade finish` shut out a node whose disk was full](bug-finish-shuts-out-a-full-node.md) (fixed): nobody asked whether it could write.
 - [Full disks stayed full after nodes were added](bug-full-disk-keeps-handed-over-rows.md) (fixed): a few large deletions started no compaction.
 - [An expired cart could not be read while its writes were degraded](bug-degraded-expiry-fails-reads.md) (fixed).

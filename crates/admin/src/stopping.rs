@@ -193,6 +193,7 @@ fn judge(
             it.members_digest == members.digest() && duty(it).binary_search(&partition.0).is_ok()
         })
     };
+    let stores = |id: &NodeId| staying(id).is_some_and(|it| it.stores);
     let (mut unreadable, mut degraded, mut missed) = (0, 0, BTreeSet::new());
     let mut cut_off = BTreeSet::new();
     let mut all_caretakers = BTreeMap::<u16, Vec<NodeId>>::new();
@@ -204,23 +205,22 @@ fn judge(
     for partition in layout.all_partitions() {
         let owners = ring.owners(partition);
         let mut caretakers = all_caretakers.remove(&partition.0).unwrap_or_default();
-        if !owners
-            .iter()
-            .chain(&caretakers)
-            .any(|it| stopping.contains(it))
-        {
+        let mut going = (owners.iter().chain(&caretakers)).filter(|it| stopping.contains(it));
+        if going.clone().next().is_none() {
             continue;
         }
+        // A read may have to give a voter what it lacks, which a full one cannot take. So that is as good only as another such.
+        let will_full_do = !going.any(|it| replies.get(it).is_some_and(|it| it.stores));
         let others = owners.iter().filter(|it| !stopping.contains(it));
-        let (voters, idle): (Vec<_>, Vec<_>) =
-            others.partition(|it| does(it, |it| &it.votes, partition));
+        let (voters, idle): (Vec<_>, Vec<_>) = others
+            .partition(|it| does(it, |it| &it.votes, partition) && (stores(it) || will_full_do));
         // An owner that is up will soon vote, which is better than to rely on one cover.
         let is_covered = r == 2
             && voters.iter().any(|it| does(it, |it| &it.covers, partition))
             && idle
                 .iter()
                 .all(|it| staying(it).is_none_or(|it| !it.stores));
-        let storing = (voters.iter()).filter(|it| staying(it).is_some_and(|it| it.stores));
+        let storing = voters.iter().filter(|it| stores(it));
         degraded += usize::from(storing.count() < w + usize::from(owners.extra.disks));
         // Whatever R is, one voter makes a quorum only if it is the only owner that counts toward N.
         let counts = |id: &NodeId| {
@@ -259,7 +259,7 @@ fn judge(
     if unreadable > 0 {
         let cause = match missed.is_empty() {
             true => "They have too few other owners".into(),
-            false => format!("Down or catching up: {}", some_of(&names(&missed))),
+            false => format!("Down, full or catching up: {}", some_of(&names(&missed))),
         };
         reasons.push(format!(
             "Reads would fail or be degraded in {unreadable} of {} partitions. {cause}.",
@@ -273,11 +273,11 @@ fn judge(
         ));
     }
     missed.extend(cut_off);
-    // Reads find a degraded write only on its holders and their backer. An owner that is down or full cannot be waited for.
-    let stores = |id: &NodeId| staying(id).is_some_and(|it| it.stores);
+    // Reads find a degraded write only on its holders and their backer. An owner that is down cannot be waited for, and answers none.
+    let may_answer = |id: &NodeId| staying(id).is_some_and(|it| it.stores || !it.votes.is_empty());
     let debts = (stopping.iter().filter_map(|it| replies.get(it))).flat_map(|it| &it.owes);
     let lacking: BTreeSet<NodeId> = debts
-        .filter(|(owner, backer)| stores(owner) && backer.as_ref().and_then(staying).is_none())
+        .filter(|(owner, backer)| may_answer(owner) && backer.as_ref().and_then(staying).is_none())
         .map(|(owner, _)| *owner)
         .collect();
     if !lacking.is_empty() {
@@ -437,7 +437,7 @@ mod tests {
             change(cluster.duties("b0"));
             assert!(cluster.ask("a1").can_stop && cluster.ask("b0").can_stop);
             assert!(!cluster.ask("a0").is_final);
-            assert!(cluster.ask("a0").reasons[0].ends_with("Down or catching up: b0."));
+            assert!(cluster.ask("a0").reasons[0].ends_with("Down, full or catching up: b0."));
         }
     }
 
@@ -464,6 +464,31 @@ mod tests {
         cluster.duties("a1").owes = [(NodeId::of("b0"), None)].into();
         assert!(!cluster.ask("a1").can_stop);
         cluster.1.replies.remove(&NodeId::of("b0"));
+        assert!(cluster.ask("a1").can_stop);
+    }
+
+    #[test]
+    fn a_full_owner_stands_in_only_for_another_that_is_full() {
+        let mut cluster = Cluster::new();
+        cluster.duties("b0").stores = false;
+        let answer = cluster.ask("a0");
+        assert!(!answer.can_stop && !answer.is_final && answer.reasons[0].ends_with("b0."));
+        assert!(cluster.ask("b0").can_stop && cluster.ask("a1").can_stop);
+        cluster.duties("c0").stores = false;
+        assert!(cluster.ask("b0").can_stop && !cluster.ask("a0").can_stop);
+    }
+
+    #[test]
+    fn a_holder_waits_for_full_owners_that_would_answer_without_its_writes() {
+        let mut cluster = Cluster::new();
+        for full in ["b0", "c0"] {
+            cluster.duties(full).stores = false;
+            cluster.duties("a1").owes.insert((NodeId::of(full), None));
+        }
+        assert!(!cluster.ask("a1").can_stop);
+        for failed in ["b0", "c0"] {
+            cluster.duties(failed).votes.clear();
+        }
         assert!(cluster.ask("a1").can_stop);
     }
 

@@ -153,6 +153,23 @@ mod known_issues {
 
     #[test]
     #[should_panic = "(degraded)"]
+    fn a_full_owner_helps_to_read_a_cart_that_has_been_edited_without_it() {
+        let key = cart("ada");
+        let (mut cluster, [a, full, dead]) = nine(&key);
+        cluster.save(a, &key, add("mug", 1));
+        cluster.run_for(seconds(3));
+        cluster.run_short_of_room(full);
+        let seen = cluster.read(a, &key);
+        cluster.save(a, &key, cartwheel_sim::remove(seen, "mug"));
+        cluster.save(a, &key, add("pen", 1));
+        assert!(cluster.shows(a, &key) == "1 pen");
+        cluster.kill(dead);
+        cluster.run_for(seconds(15));
+        assert_eq!(cluster.shows(a, &key), "1 pen");
+    }
+
+    #[test]
+    #[should_panic = "(degraded)"]
     fn a_cart_expires_although_all_disks_are_full_and_one_has_missed_its_deadline() {
         let key = cart("ada");
         let (mut cluster, [a, _, c]) = nine(&key);
