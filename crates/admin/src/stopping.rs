@@ -25,6 +25,9 @@ use crate::{Admin, off_thread};
 /// However many are asking, the members are called no more often than this. The health route needs no token.
 const REST: Duration = Duration::from_secs(1);
 
+/// A node that is silent for less may be only paused, and then serves writes that nobody else has.
+const DOWN_AFTER: Duration = Duration::from_secs(60);
+
 /// A full disk keeps more room than this, unless another program takes it.
 const LEAST_ROOM_BYTES: u64 = 1 << 20;
 
@@ -39,6 +42,8 @@ pub(crate) struct Duties {
     /// The members that it cannot reach.
     #[serde(default)]
     misses: BTreeSet<NodeId>,
+    /// Those that have been silent for [`DOWN_AFTER`]. An earlier release does not say.
+    finds_down: Option<BTreeSet<NodeId>>,
     votes: Vec<u16>,
     covers: Vec<u16>,
     /// See [`Node::partitions_in_care`].
@@ -46,7 +51,9 @@ pub(crate) struct Duties {
     takes_care_of: Vec<u16>,
     /// See [`Node::owners_that_lack_writes`].
     #[serde(default)]
-    owes: BTreeSet<(NodeId, Option<NodeId>)>,
+    owes: BTreeSet<(NodeId, Option<(NodeId, u64)>)>,
+    /// See [`Node::run`].
+    run: Option<u64>,
 }
 
 impl Duties {
@@ -63,10 +70,12 @@ impl Duties {
             misses: (status.members.iter().filter(|it| !it.reachable))
                 .map(|it| it.member.id())
                 .collect(),
+            finds_down: Some(node.silent_for(DOWN_AFTER)),
             votes: votes().map(|it| it.0).collect(),
             covers: covers.map(|it| it.0).collect(),
             takes_care_of: in_care.map(|it| it.0).collect(),
             owes: node.owners_that_lack_writes(),
+            run: Some(node.run()),
         }
     }
 }
@@ -275,9 +284,10 @@ fn judge(
     missed.extend(cut_off);
     // Reads find a degraded write only on its holders and their backer. An owner that is down cannot be waited for, and answers none.
     let may_answer = |id: &NodeId| staying(id).is_some_and(|it| it.stores || !it.votes.is_empty());
+    let backs = |(id, run): (NodeId, u64)| staying(&id).is_some_and(|it| it.run == Some(run));
     let debts = (stopping.iter().filter_map(|it| replies.get(it))).flat_map(|it| &it.owes);
     let lacking: BTreeSet<NodeId> = debts
-        .filter(|(owner, backer)| may_answer(owner) && backer.as_ref().and_then(staying).is_none())
+        .filter(|(owner, backer)| may_answer(owner) && !backer.is_some_and(backs))
         .map(|(owner, _)| *owner)
         .collect();
     if !lacking.is_empty() {
@@ -287,6 +297,18 @@ fn judge(
         ));
     }
     missed.extend(lacking);
+    let witnesses = || replies.values().filter_map(|it| it.finds_down.as_ref());
+    let is_down =
+        |id: &NodeId| 2 * witnesses().filter(|it| it.contains(id)).count() > witnesses().count();
+    let mut silent = stopping.clone();
+    silent.retain(|it| !replies.contains_key(it) && !is_down(it));
+    if !silent.is_empty() {
+        reasons.push(format!(
+            "No answer came from {}, which may alone have degraded writes. A node counts as down after {} s.",
+            some_of(&names(&silent)),
+            DOWN_AFTER.as_secs()
+        ));
+    }
     let storing = replies.keys().filter(|it| stores(it));
     if let left = storing.count()
         && left < w
@@ -372,8 +394,10 @@ mod tests {
                 covers: Vec::new(),
                 quorums: (0, 0),
                 misses: BTreeSet::new(),
+                finds_down: Some(BTreeSet::new()),
                 takes_care_of: Vec::new(),
                 owes: BTreeSet::new(),
+                run: Some(1),
             };
             let replies = members.present().map(|(id, _)| (id, duties(id))).collect();
             Self(layout, Roll { members, replies })
@@ -456,7 +480,7 @@ mod tests {
     #[test]
     fn a_holder_waits_for_the_owners_that_are_up_unless_its_backer_stays() {
         let mut cluster = Cluster::new();
-        cluster.duties("a1").owes = [(NodeId::of("b0"), Some(NodeId::of("a0")))].into();
+        cluster.duties("a1").owes = [(NodeId::of("b0"), Some((NodeId::of("a0"), 1)))].into();
         assert!(cluster.ask("a1").can_stop);
         let answer = cluster.ask("a-machine0");
         assert!(answer.reasons[0].ends_with("yet to reach b0.") && !answer.is_final);
@@ -490,6 +514,25 @@ mod tests {
             cluster.duties(failed).votes.clear();
         }
         assert!(cluster.ask("a1").can_stop);
+    }
+
+    #[test]
+    fn a_silent_node_can_stop_only_once_most_members_find_it_down() {
+        let (mut cluster, silent) = (Cluster::new(), NodeId::of("a0"));
+        cluster.1.replies.remove(&silent);
+        cluster.duties("b0").finds_down = Some([silent].into());
+        let answer = cluster.ask("a-machine0");
+        assert!(!answer.can_stop && !answer.is_final && cluster.ask("a1").can_stop);
+        (cluster.1.replies.values_mut()).for_each(|it| it.finds_down = Some([silent].into()));
+        assert!(cluster.ask("a-machine0").can_stop);
+    }
+
+    #[test]
+    fn a_backer_that_has_restarted_may_be_on_another_disk() {
+        let mut cluster = Cluster::new();
+        cluster.duties("a1").owes = [(NodeId::of("b0"), Some((NodeId::of("a0"), 1)))].into();
+        cluster.duties("a0").run = Some(2);
+        assert!(!cluster.ask("a1").can_stop);
     }
 
     #[test]

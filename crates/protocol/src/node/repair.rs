@@ -10,17 +10,28 @@ use crate::local::Local;
 use crate::repair::{Load, Repair, RepairItem, Turn};
 
 impl Node {
-    /// Each owner that may lack a degraded write which this node holds, with the voter that backs that write, if one does.
-    pub fn owners_that_lack_writes(&self) -> BTreeSet<(NodeId, Option<NodeId>)> {
+    /// Each owner that may lack a degraded write which this node holds, with the voter that backs that write and its [run](Self::run), if one does.
+    pub fn owners_that_lack_writes(&self) -> BTreeSet<(NodeId, Option<(NodeId, u64)>)> {
         let mut lacking = BTreeSet::new();
         for (partition, batch, backer) in self.serve.holdings().short_writes() {
             for &owner in self.ring().owners(partition).iter() {
                 if owner != self.id() && self.repair.is_awaited(owner, partition, batch) {
-                    lacking.insert((owner, backer.map(|it| it.node)));
+                    lacking.insert((owner, backer.map(|it| (it.node, it.run.0))));
                 }
             }
         }
         lacking
+    }
+
+    /// It changes whenever the node's disk may have lost something.
+    pub fn run(&self) -> u64 {
+        self.local.run.0
+    }
+
+    /// The members that have left this node without an answer for at least so long.
+    pub fn silent_for(&self, time: std::time::Duration) -> BTreeSet<NodeId> {
+        let members = self.members().present().map(|(id, _)| id);
+        (members.filter(|it| self.local.detector.silence(*it, self.local.now) >= time)).collect()
     }
 
     pub(super) fn receive_repair(&mut self, from: NodeId, item: RepairItem, bytes: usize) {

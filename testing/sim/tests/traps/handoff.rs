@@ -570,6 +570,57 @@ fn hints_in_nearly_every_partition_are_handed_off_within_three_minutes() {
 }
 
 #[test]
+fn a_holder_names_the_run_of_its_backer_and_most_members_find_a_dead_one_down() {
+    let (mut cluster, key) = (
+        Cluster::settled(
+            Shape {
+                nodes_per_dc: 20,
+                ..Shape::default()
+            },
+            0,
+        ),
+        cart("ada"),
+    );
+    let backer = cluster.owners(&key)[0];
+    let side = Vec::from_iter(
+        cluster
+            .hosts()
+            .filter(|it| cluster.dc(*it) == cluster.dc(backer)),
+    );
+    cluster.isolate(&side);
+    cluster.save(backer, &key, add("mug", 1));
+    let holder = cluster.holders(&key).into_iter().find(|it| *it != backer);
+    let is_backed = |it: &Cluster| {
+        let (debts, backer) = (
+            it.node(holder.unwrap()).unwrap().owners_that_lack_writes(),
+            it.node(backer).unwrap(),
+        );
+        debts
+            .iter()
+            .any(|it| it.1 == Some((backer.id(), backer.run())))
+    };
+    assert!(is_backed(&cluster));
+    cluster.wipe(backer);
+    cluster.restart(backer);
+    assert!(!is_backed(&cluster));
+
+    cluster.heal();
+    cluster.run_for(seconds(10));
+    cluster.crash(backer);
+    let witnesses = |it: &Cluster| {
+        let nodes = it.hosts().filter_map(|host| it.node(host));
+        nodes
+            .filter(|it| !it.silent_for(seconds(60)).is_empty())
+            .count()
+    };
+    cluster.run_for(seconds(59));
+    assert_eq!(witnesses(&cluster), 0);
+    cluster.run_for(seconds(31));
+    assert!(witnesses(&cluster) > 30);
+    cluster.finish();
+}
+
+#[test]
 fn a_holder_names_the_owners_that_lack_its_degraded_write() {
     let (mut cluster, key) = (Cluster::settled(Shape::default(), 0), cart("ada"));
     let holder = cluster.owners(&key)[0];
