@@ -58,17 +58,22 @@ pub(crate) async fn settle(
 
 impl Admin {
     pub(crate) async fn settle(&self, recency: Recency) -> Result<Settling, Stopped> {
-        let awaited = self.handle.with_node(move |node, now| {
-            let awaited =
-                node.settle(now, Duration::from_millis(recency.within_ms.max(0) as u64))?;
-            let named = |(id, member): (_, &Arc<cartwheel_ring::Member>)| {
-                Some((member.name.clone(), *awaited.get(&id)?))
+        let within = Duration::from_millis(recency.within_ms.max(0) as u64);
+        let settling = self.handle.with_node(move |node, now| {
+            let awaited = node.settle(now, within);
+            let name_of = |id| {
+                let mut members = node.members().present();
+                Some(members.find(|it| it.0 == id)?.1.name.clone())
             };
-            Some(node.members().present().filter_map(named).collect())
+            let mut unheard = node.unheard_since(now.saturating_sub(within));
+            unheard.retain(|id| awaited.iter().any(|it| it.contains_key(id)));
+            let named = |(id, left)| Some((name_of(id)?, left));
+            Settling {
+                awaited: awaited.map(|it| it.into_iter().filter_map(named).collect()),
+                unheard: unheard.into_iter().filter_map(name_of).collect(),
+            }
         });
-        Ok(Settling {
-            awaited: awaited.await?,
-        })
+        settling.await
     }
 }
 

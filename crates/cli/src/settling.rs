@@ -101,10 +101,12 @@ fn needless_newcomers(overview: &Overview, writes: Writes) -> Vec<&String> {
     overview.nodes().filter(is_new).map(|it| &it.name).collect()
 }
 
+/// The others still sync from a newcomer wherever it votes already, since it may be alone in having a write at `w=1`.
 fn excuse(members: &mut Outcomes<Settling>, excused: &[&String]) {
     for Outcome { node, outcome } in &mut members.nodes {
+        let is_needed = |peer: &String| !excused.contains(&peer) || outcome.unheard.contains(peer);
         if let Some(awaited) = &mut outcome.awaited {
-            awaited.retain(|peer, _| !excused.contains(&peer) && !excused.contains(&&*node));
+            awaited.retain(|peer, _| is_needed(peer) && !excused.contains(&&*node));
         }
     }
 }
@@ -130,4 +132,36 @@ pub fn obstacles(members: &Outcomes<Settling>, most_away: usize) -> Vec<String> 
         Some(format!("{node} is waiting for {peer}"))
     };
     members.nodes.iter().filter_map(waits).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    /// What keeps an export waiting if `node` awaits `new`, while that and `newer` move in.
+    fn obstacles_of(node: &str, unheard: &[&str]) -> Vec<String> {
+        let nodes = json!([{"node": node, "outcome": {"awaited": {"new": 9}, "unheard": unheard}}]);
+        let members = json!({"nodes": nodes, "unreachable": []});
+        let mut members = serde_json::from_value(members).unwrap();
+        excuse(&mut members, &[&"new".into(), &"newer".into()]);
+        obstacles(&members, 1)
+    }
+
+    #[test]
+    fn an_export_waits_for_a_new_owners_rows_though_not_for_its_move() {
+        assert_eq!(obstacles_of("old", &["new"]), ["old is waiting for new"]);
+        assert!(obstacles_of("old", &[]).is_empty());
+    }
+
+    mod known_issues {
+        use super::*;
+
+        #[test]
+        #[should_panic = "it goes ahead"]
+        fn an_export_waits_until_a_new_owner_has_every_write_where_it_votes() {
+            assert!(!obstacles_of("newer", &["new"]).is_empty(), "it goes ahead");
+        }
+    }
 }

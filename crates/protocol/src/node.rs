@@ -413,6 +413,11 @@ impl Node {
             .settle(&mut self.local, &lacking, now, within)
     }
 
+    /// The peers whose rows of that `moment` [settling](Self::settle) has yet to fetch. Unlike all that it awaits, this waits for no move.
+    pub fn unheard_since(&self, moment: Time) -> Vec<NodeId> {
+        self.background.unheard_since(&self.local, moment)
+    }
+
     /// The partitions in which this node counts toward a read quorum.
     pub fn voting_partitions(&self) -> impl Iterator<Item = Partition> {
         let votes = |partition: &Partition| {

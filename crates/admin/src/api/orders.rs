@@ -26,6 +26,9 @@ pub struct Settling {
     /// The members that it has yet to sync from or hand rows to, each with a number of partitions. Null if its disk has
     /// failed, or if it has yet to join.
     pub awaited: Option<BTreeMap<String, usize>>,
+    /// Those of them whose rows it has yet to fetch, in the partitions that it has moved in to.
+    #[serde(default)]
+    pub unheard: Vec<String>,
 }
 
 /// How fast a node takes in replay, repair and moves.

@@ -8,6 +8,7 @@ mod checkout;
 mod data_tools;
 mod details;
 mod expiry;
+mod export_moves;
 mod feed;
 mod full_carts;
 mod http;

@@ -240,6 +240,10 @@ impl Background {
             .then(|| self.settling.awaited(local, lacking, now, within))
     }
 
+    pub fn unheard_since(&self, local: &Local, moment: Time) -> Vec<NodeId> {
+        self.settling.unheard_since(local, moment)
+    }
+
     pub fn erasure_wait(&self, local: &Local) -> Duration {
         self.sweeper.wait(local)
     }

@@ -57,6 +57,8 @@ struct Round {
     /// The member list that it was worked out from.
     members: Digest,
     unsynced: BTreeMap<NodeId, BTreeSet<Partition>>,
+    /// Those of them that the peer was still moving in to. It was a holder of each write that it alone had there, so reads find those.
+    moving: BTreeSet<(NodeId, Partition)>,
     next_ask: Time,
 }
 
@@ -117,6 +119,20 @@ impl Settling {
         awaited
     }
 
+    /// The peers that may have had a row at that `moment` which this node lacks, in a partition that it has moved in to.
+    pub fn unheard_since(&self, local: &Local, moment: Time) -> Vec<NodeId> {
+        let is_current = |it: &&Round| it.began >= moment && it.members == local.view.digest();
+        let Some(round) = self.round.as_ref().filter(is_current) else {
+            return local.view.members().present().map(|it| it.0).collect();
+        };
+        let is_unheard = |peer: &NodeId| {
+            (round.unsynced[peer].iter()).any(|&it| {
+                local.partitions.of(it).has_moved_in() && !round.moving.contains(&(*peer, it))
+            })
+        };
+        round.unsynced.keys().copied().filter(is_unheard).collect()
+    }
+
     pub fn hear_of_start(&mut self, now: Time) {
         self.heard_of_start = Some(now);
     }
@@ -165,9 +181,12 @@ impl Settling {
             self.begin_after_loss(local);
         }
         let finished = syncs.take_settled();
+        let moving = std::mem::take(&mut syncs.found_moving_in);
         if let Some(round) = &mut self.round {
             let is_of_voter = |it: &&Synced| it.testimony.state.readiness == Readiness::Quorum;
             round.credit(finished.iter().filter(is_of_voter));
+            let moving = moving.into_iter().filter(|it| it.0 >= round.number);
+            round.moving.extend(moving.map(|it| (it.1, it.2)));
             round.ask(local, syncs, self.number);
         }
         if let Some(round) = &mut self.after_loss {
@@ -198,6 +217,7 @@ impl Round {
             last_wanted: now,
             members: local.view.digest(),
             unsynced,
+            moving: BTreeSet::new(),
             next_ask: local.now,
         }
     }

@@ -145,6 +145,8 @@ pub(super) struct Syncs {
     finished: Vec<Synced>,
     /// Those that were for a round of settling.
     settled: Vec<Synced>,
+    /// The peers that a round of settling has found still moving in to a partition, each with the round's number.
+    pub found_moving_in: Vec<(u64, NodeId, Partition)>,
     /// The peers that such a round syncs from even where they do not vote.
     pub awaited_after_loss: BTreeSet<NodeId>,
 }
@@ -323,6 +325,10 @@ impl Syncs {
             let is_too_soon = theirs.is_owner && !theirs.has_moved_in() && root != sent;
             if (root == sent || root == Print::EMPTY) && !is_too_soon {
                 synced.set_cursor(local);
+            }
+            if purpose == Purpose::Settling && !theirs.has_moved_in() {
+                self.found_moving_in
+                    .extend(epoch.map(|it| (it, peer, partition)));
             }
             // A replica that has yet to sync is fetching everything anyway.
             let is_fit = PartitionState::is_open_to_rows;

@@ -329,6 +329,56 @@ fn a_caretaker_lists_no_partition_in_which_it_has_been_relieved() {
     assert!(new.iter().all(|it| found.contains_key(it)));
 }
 
+/// Goes on with a round of settling that began in the last minute.
+fn has_heard_all(cluster: &mut Cluster, host: Host) -> bool {
+    cluster.peers_awaited(host, seconds(60));
+    let node = cluster.node(host).unwrap();
+    node.unheard_since(Default::default()).is_empty()
+}
+
+fn save_a_pen_on_one_node(cluster: &mut Cluster, host: Host, key: &Key) {
+    use cartwheel_protocol::{Edit, Reply, Request, Write};
+
+    let (field, quantity) = (b"pen"[..].into(), 1);
+    let pen = Edit::Cart(vec![cartwheel_causal::Change::Add { field, quantity }]);
+    let write = Write {
+        w: Some(1),
+        ..Write::of(key.clone(), pen)
+    };
+    let reply = cluster.ask_unrecorded(host, Request::Write(write));
+    assert!(matches!(reply, Some(Reply::Saved(_))), "{reply:?}");
+}
+
+#[test]
+fn a_new_owner_that_votes_is_unheard_until_its_write_has_been_fetched() {
+    let (mut cluster, keys) = stocked(Shape::default());
+    let joiner = cluster.join_with_care(1);
+    cluster.settle();
+    let key = key_of_all(&cluster, &keys, &[joiner, A]);
+    cluster.hold(move |it| it.from == joiner && (it.carries_write() || it.carries_rows()));
+    save_a_pen_on_one_node(&mut cluster, joiner, &key);
+    for pens in [0, 1] {
+        has_heard_all(&mut cluster, A);
+        cluster.run_for(seconds(10));
+        assert_eq!(cluster.stored(A, &key).quantity(b"pen"), pens);
+        assert_eq!(has_heard_all(&mut cluster, A), pens == 1);
+        cluster.release();
+    }
+}
+
+#[test]
+fn a_new_owner_that_is_moving_in_need_not_be_heard_since_reads_find_its_write() {
+    let (mut cluster, keys) = stocked(Shape::default());
+    let joiner = join_slowly(&mut cluster, &[1])[0];
+    let key = key_of_all(&cluster, &keys, &[joiner, A]);
+    cluster.hold(move |it| it.from == joiner && (it.carries_write() || it.is(Kind::Compare)));
+    save_a_pen_on_one_node(&mut cluster, joiner, &key);
+    has_heard_all(&mut cluster, A);
+    cluster.run_for(seconds(10));
+    assert!(has_heard_all(&mut cluster, A) && !votes(&cluster, joiner, &key));
+    assert_eq!(cluster.shows(A, &key), "1 mug, 1 pen");
+}
+
 mod known_issues {
     use super::*;
 
