@@ -164,18 +164,25 @@ pub fn restored_as(root: &Path) -> Option<String> {
 /// Makes a fresh copy of a data directory that of a new cluster, which the cluster it came from will refuse.
 pub fn mark_restored(root: &Path, name: &str) -> io::Result<()> {
     let old = Label::read(root)?.ok_or_else(|| io::Error::other("its identity file is damaged"))?;
-    let origin = old
-        .cluster
-        .split_once(RESTORED_AS)
-        .map_or(&old.cluster[..], |(origin, _)| origin);
-    let cluster = format!("{origin}{RESTORED_AS}{name}");
-    let new = Label {
-        format: old.format,
-        cluster,
-        node: old.node.clone(),
-    };
-    fs::rename(root.join(old.folder()), root.join(new.folder()))?;
+    let new = old.restored_as(name);
+    rename(&root.join(old.folder()), &root.join(new.folder()))?;
     new.write(root)
+}
+
+/// Finishes a [`mark_restored`] that a crash has cut short, if there was one.
+pub fn finish_marking_restored(root: &Path, name: &str) -> io::Result<()> {
+    match Label::read(root)
+        .ok()
+        .flatten()
+        .map(|old| (old.restored_as(name), old))
+    {
+        Some((new, old))
+            if root.join(new.folder()).is_dir() && !root.join(old.folder()).exists() =>
+        {
+            new.write(root)
+        }
+        _ => Ok(()),
+    }
 }
 
 /// A data directory that this process has locked and found to be its own.
@@ -327,6 +334,17 @@ impl Label {
     fn with_format(&self, format: u8) -> Self {
         Self {
             format,
+            ..self.clone()
+        }
+    }
+
+    fn restored_as(&self, name: &str) -> Self {
+        let origin = self
+            .cluster
+            .split_once(RESTORED_AS)
+            .map_or(&self.cluster[..], |(origin, _)| origin);
+        Self {
+            cluster: format!("{origin}{RESTORED_AS}{name}"),
             ..self.clone()
         }
     }

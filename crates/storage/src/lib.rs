@@ -34,7 +34,8 @@ mod verify;
 
 pub use cut::Cut;
 pub use directory::{
-    FORMATS, Formats, Identity, OpenError, RESTORED_AS, check_format, mark_restored, restored_as,
+    FORMATS, Formats, Identity, OpenError, RESTORED_AS, check_format, finish_marking_restored,
+    mark_restored, restored_as,
 };
 pub use engine::{Options, Stats};
 pub use files::{copy_synced, rename as rename_synced};

@@ -5,9 +5,12 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use cartwheel_protocol::StoppedCluster;
 use cartwheel_runtime::{ClusterFile, check_name};
-use cartwheel_storage::restored_as;
+use cartwheel_storage::{
+    StoppedDisk, check_format, finish_marking_restored, mark_restored, restored_as,
+};
 
 use super::Args;
 
@@ -29,6 +32,29 @@ impl ClusterSource {
             data_dir: args.data_dir.clone(),
             restored_as: args.restored_as.clone(),
         }
+    }
+
+    /// A node that was started without `--restored-as` may have saved writes while it looked for its cluster. If it has never
+    /// found one, it takes those to the cluster that it is now given. Any other directory stays as it is.
+    pub fn adopt_directory(&self) -> Result<()> {
+        const FAILED: &str = "cannot relabel the data directory";
+        let Some(name) = &self.restored_as else {
+            return Ok(());
+        };
+        finish_marking_restored(&self.data_dir, name).context(FAILED)?;
+        if restored_as(&self.data_dir).as_ref() != Some(name)
+            && check_name("--restored-as", name).is_ok()
+            && check_format(&self.data_dir).is_ok()
+            && let Ok(disk) = StoppedDisk::open(&self.data_dir)
+            && StoppedCluster::may_be_founded(&disk).is_ok_and(|it| !it)
+        {
+            mark_restored(&self.data_dir, name).context(FAILED)?;
+            tracing::warn!(
+                name,
+                "this node was in no cluster yet, and takes its writes to the restored one"
+            );
+        }
+        Ok(())
     }
 
     pub fn load(&self) -> Result<ClusterFile> {

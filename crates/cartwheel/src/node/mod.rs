@@ -47,6 +47,7 @@ pub fn run(args: Args) -> Result<()> {
     let log = logging::start(&args);
     ensure_no_backup(&args.data_dir)?;
     let source = ClusterSource::of(&args);
+    source.adopt_directory()?;
     let cluster = source.load()?;
     let (name, dc) = (&args.name, &args.dc);
     datacenter::check(&args, &cluster)?;

@@ -79,6 +79,11 @@ impl<'a> StoppedCluster<'a> {
         })
     }
 
+    /// Whether a disk's node may have been part of a cluster.
+    pub fn may_be_founded(disk: &dyn Disk) -> Result<bool, DiskError> {
+        Ok(disk.is_salvaged() || disk.has_unread_files() || disk.get(layout::FOUNDED)?.is_some())
+    }
+
     /// The names of those that any of the disks knows of.
     pub fn members(&self) -> Result<Vec<String>, DiskError> {
         let mut members = Members::default();
