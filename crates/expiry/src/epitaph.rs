@@ -41,6 +41,11 @@ impl Epitaph {
         (self.0 > 0 && self.0 % STATES != OUTLIVED).then_some(Timestamp(self.0 / STATES))
     }
 
+    /// Whether it tells of a deadline that has taken a line, even if later lines have outlived that.
+    pub fn names_a_deadline(self) -> bool {
+        self > Self::EMPTIED
+    }
+
     pub fn saved_in(row: &Row) -> Option<Self> {
         let times = row.spans().take_while(|it| it.lane <= Lane::EPITAPH);
         let last = times.last().filter(|it| it.lane == Lane::EPITAPH);

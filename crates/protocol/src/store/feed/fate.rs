@@ -115,7 +115,11 @@ impl End {
     /// `None` if the entry of its last end is on another page.
     pub fn among(fates: &[Fate], found: Option<Epitaph>) -> Option<Self> {
         let mut ends = Vec::from_iter(fates.iter().filter_map(Fate::end));
-        if let Some(found) = found {
+        // Neither a row nor an entry from before there were epitaphs has one, so then only the entries' order tells.
+        let is_old = |(epitaph, end): &(Epitaph, Self)| {
+            *epitaph == Epitaph::default() && matches!(end, Self::Expired(_))
+        };
+        if let Some(found) = found.filter(|it| it.names_a_deadline() || !ends.iter().any(is_old)) {
             // An entry may be of a write that has yet to reach the copies that were read.
             let last = ends
                 .iter()
@@ -167,7 +171,12 @@ fn lapsed(row: &Row, end: Timestamp) -> Option<Row> {
 fn news(row: &Row, seen: &Row) -> Row {
     let is_issued = |it: &Span| it.lane.shadowed().is_none() && !it.lane.holds_a_time();
     let unseen = Row::killing(row.spans().filter(is_issued)).without(seen);
-    (unseen.without(&dots_in(row, &FIELDS))).without(&row.bookkeeping())
+    let news = (unseen.without(&dots_in(row, &FIELDS))).without(&row.bookkeeping());
+    // With no epitaph to outrank it, a needless entry would replace an expiry.
+    match !news.is_empty() && Epitaph::if_known(seen).is_none() {
+        true => news.without(&row.likely_merge_receipts()),
+        false => news,
+    }
 }
 
 /// What is live or superseded in some fields.

@@ -312,6 +312,51 @@ fn an_expiry_is_told_although_its_sweep_saved_no_epitaph() {
     }
 }
 
+fn expired_before_an_upgrade() -> Owner {
+    let (mut owner, now) = (Owner::of_a_mug(), Timestamp(20));
+    owner.store.feed.is_at_v12 = false;
+    owner.gets(|it| Timeline::as_of(it, now).destruction(now).unwrap());
+    owner.store.feed.is_at_v12 = true;
+    owner
+}
+
+#[test]
+fn an_expiry_from_before_an_upgrade_stays_one_if_its_empty_key_is_deleted() {
+    let mut owner = expired_before_an_upgrade();
+    owner.gets(|it| write(it, 21, |_| vec![Change::Clear]));
+    assert_eq!(owner.tells(), ["mug expired"]);
+    let mut renewed = expired_before_an_upgrade();
+    renewed
+        .gets(|it| expire(it, 21, 30))
+        .gets(|it| sweep(it, 1 << 30));
+    assert_eq!(renewed.tells(), ["mug expired"]);
+    owner
+        .gets(|it| put(it, 22, "pen"))
+        .gets(|it| remove(it, 23, "pen"));
+    assert_eq!(owner.tells().last().unwrap(), "delete");
+    assert_eq!(last_word(&owner.list(), &owner.row).unwrap(), "delete");
+}
+
+#[test]
+fn an_expiry_from_before_an_upgrade_stays_one_if_its_empty_key_is_merged_from() {
+    use cartwheel_causal::{Attempt, Step};
+
+    let merge = |row: &Row| {
+        let mut attempt = Attempt::new(b"bob", b"ada", Some(b"login"), 1);
+        match attempt.next_into(&Default::default(), row, &Row::default(), Timestamp(21)) {
+            Step::Move { clearing, .. } if !clearing.is_empty() => clearing,
+            _ => panic!("the merge leaves no receipt"),
+        }
+    };
+    assert_eq!(
+        expired_before_an_upgrade().gets(merge).tells(),
+        ["mug expired"]
+    );
+    let mut lagging = expired_before_an_upgrade();
+    lagging.gets(|it| remove(&put(it, 22, "pen"), 23, "pen"));
+    assert_eq!(lagging.tells().last().unwrap(), "delete");
+}
+
 #[test]
 fn an_expiry_that_is_listed_before_an_upgrade_suits_old_nodes_and_is_told_after_it() {
     let mut owner = Owner::of_a_mug();
@@ -326,6 +371,20 @@ fn an_expiry_that_is_listed_before_an_upgrade_suits_old_nodes_and_is_told_after_
 
 mod known_issues {
     use super::*;
+
+    /// Until the upgrade is finished, a read gives no epitaph.
+    #[test]
+    #[should_panic = "the old expiry comes last"]
+    fn an_owner_that_missed_a_second_cart_tells_no_old_expiry_last_before_an_upgrade_is_finished() {
+        let (mut owner, now) = (expired_before_an_upgrade(), Timestamp(40));
+        owner.store.feed.is_at_v12 = false;
+        let second = expire(&put(&owner.row, 21, "pen"), 22, 30);
+        owner.gets(|_| second.merge(&Timeline::as_of(&second, now).destruction(now).unwrap()));
+        assert!(
+            !matches!(End::among(&owner.list(), None), Some(End::Expired(it)) if it.has_line(b"mug")),
+            "the old expiry comes last"
+        );
+    }
 
     #[test]
     #[should_panic = "the earlier cart comes last"]
