@@ -83,6 +83,15 @@ impl Deadline {
         })
     }
 
+    /// Whether one of them was surely given after a write, which made these `lines` at that `time` by another clock.
+    pub fn was_given_after(shown: &Row, lines: &Row, time: Option<Timestamp>) -> bool {
+        let is_later = |(given, time)| later(time, super::readings::SKEW) < given;
+        Lifetime::all_dated_in(shown).any(|(_, it)| {
+            lines.spans().any(|dots| it.covered.has_seen(dots))
+                || it.given.zip(time).is_some_and(is_later)
+        })
+    }
+
     /// The deadline that is `lifetime` after the read which gave these clocks.
     pub fn after(lifetime: Duration, clocks: Option<Clocks>) -> Self {
         let clocks = clocks.filter(|clocks| clocks.agree);

@@ -396,6 +396,7 @@ impl<'a> Timeline<'a> {
             new_birth: self.new_birth(clocks.map_or(Timestamp(0), |it| it.latest)),
             may_lack_the_cart: false,
             misses_an_owner: false,
+            spares_unseen_carts: false,
             rules: Rules::default(),
             settled: Some(signs::settled(&self.row))
                 .filter(|it| !it.is_empty())

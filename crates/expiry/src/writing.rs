@@ -43,6 +43,8 @@ pub struct Moment {
     pub may_lack_the_cart: bool,
     /// An owner is out of reach, and a checkout there would not see a deadline that is given here.
     pub misses_an_owner: bool,
+    /// A deadline is to be for no cart but those that the read showed, since its request may be older than any other.
+    pub spares_unseen_carts: bool,
     /// The room that expired lines take until they are destroyed.
     pub hidden_bytes: usize,
     /// The row as it is stored, if the read hid lines that a merge has moved.
@@ -115,7 +117,10 @@ impl Moment {
         let now = self.clocks.map_or(Timestamp(0), |clocks| clocks.earliest);
         let after_lapse = self.lapsed.map(just_after);
         let agreed = self.clocks.filter(|clocks| clocks.agree);
-        let born_before = now.max(self.agreed_before);
+        let born_before = match self.spares_unseen_carts {
+            true => Timestamp(0),
+            false => now.max(self.agreed_before),
+        };
         let (covered, mut births) = self.shown.as_deref().cloned().unwrap_or_default();
         births.retain(|born| *born >= born_before);
         let listed = || match &self.settled {

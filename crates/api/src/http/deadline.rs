@@ -10,9 +10,9 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
-use cartwheel_causal::{Change, Row, makes_a_key};
+use cartwheel_causal::{Change, DEADLINE_FIELD, Row, Timestamp, makes_a_key};
 use cartwheel_commands::When;
-use cartwheel_protocol::{Deadline, Edit, Evidence, Found, Read, Write};
+use cartwheel_protocol::{Deadline, Edit, Evidence, Found, Read, Saved, Write};
 use cartwheel_ring::{Key, Space};
 use futures_util::TryFutureExt;
 use futures_util::future::OptionFuture;
@@ -201,21 +201,16 @@ pub(super) async fn write_and_renew(
             found.moment.include(&saved.delta);
         }
         let basis = match beside {
-            Some(basis) if !is_keyed || may_repeat(&basis.0, &seen, lifetime) => basis,
+            Some(basis) if !is_keyed || shortens_nothing(&basis.0, &seen, lifetime) => basis,
             beside => {
-                let after = read(saved.token.clone()).await?;
-                let found = &after.0;
+                let (mut found, began) = read(saved.token.clone()).await?;
                 if !(is_repeat || is_keyed && is_outdone(&saved.delta, &found.decoded)) {
-                    beside.unwrap_or(after)
-                } else if may_repeat(found, &seen, lifetime)
-                    || follows_the_deadline(&saved.delta, &found.decoded)
-                {
-                    after
+                    beside.unwrap_or((found, began))
+                } else if may_be_owed(&found, &saved, &seen, lifetime) {
+                    found.moment.spares_unseen_carts = true;
+                    (found, began)
                 } else {
-                    return Ok(DeadlineReceipt {
-                        expires_at: now_of(found).expiry_of(Deadline::of(&found.decoded)),
-                        ..DeadlineReceipt::of_no_change(found)
-                    });
+                    return keep_deadline(store, reservation, &key, &found, &saved).await;
                 }
             }
         };
@@ -244,9 +239,25 @@ pub(super) async fn write_and_renew(
     }
 }
 
-/// Whether the repeat of a write that has `seen` or made these dots is to give its `lifetime` again, in case its first attempt stopped
-/// short of that. Others may have renewed the cart since, or checked it out and begun a new one.
-fn may_repeat(found: &Found, seen: &Row, lifetime: When) -> bool {
+/// A write's `lifetime` belongs just after its first attempt. So a repeat gives it only if that attempt may have stopped short, and
+/// nothing since would have replaced it. In doubt the longer deadline stays. The write has `seen` or made those dots.
+fn may_be_owed(found: &Found, saved: &Saved, seen: &Row, lifetime: When) -> bool {
+    let (row, shadows) = (&*found.decoded, saved.delta.emptying());
+    if Deadline::of(row).is_none() {
+        return shortens_nothing(found, seen, lifetime);
+    }
+    let attempts = Attempts::of(&saved.delta, row);
+    let is_another_cart = saved.is_retry
+        && !meets(seen, &lines_of(row))
+        && !shadows.is_empty()
+        && row.covers(&shadows);
+    !is_another_cart
+        && !attempts.precede_the_deadline(row)
+        && (shortens_nothing(found, seen, lifetime) || attempts.follow_the_deadline(row))
+}
+
+/// Whether a `lifetime` only lengthens the cart's deadline, or is the first for a cart that still has a line which its write has `seen` or made.
+fn shortens_nothing(found: &Found, seen: &Row, lifetime: When) -> bool {
     let (row, now) = (&*found.decoded, now_of(found));
     match Deadline::of(row) {
         // On a cart that seems empty, it can only lengthen a deadline that is out of sight.
@@ -257,6 +268,32 @@ fn may_repeat(found: &Found, seen: &Row, lifetime: When) -> bool {
     }
 }
 
+/// Answers a repeat that gives no deadline. If that is because the cart has one from after its first attempt, it saves those same
+/// dots again, since they may not be confirmed yet.
+async fn keep_deadline(
+    store: &Store,
+    reservation: &Reservation,
+    key: &Key,
+    found: &Found,
+    repeat: &Saved,
+) -> Result<DeadlineReceipt, Failure> {
+    let row = &*found.decoded;
+    let mut receipt = DeadlineReceipt {
+        expires_at: now_of(found).expiry_of(Deadline::of(row)),
+        ..DeadlineReceipt::of_no_change(found)
+    };
+    if Attempts::of(&repeat.delta, row).precede_the_deadline(row) {
+        let deadlines = row.only_fields([DEADLINE_FIELD].into_iter());
+        let again = Change::Graft(deadlines.without(&deadlines.dead()).into());
+        let write = Write::of(key.clone(), Edit::Cart(vec![again]));
+        let mut saved = store.write(reservation.client(), write).await?;
+        saved.token = repeat.token.and_token(&saved.token);
+        receipt.degraded |= saved.degraded;
+        receipt.token = Some(store.receipt(key, &saved).0);
+    }
+    Ok(receipt)
+}
+
 /// Whether the lines that a write has made have twins in this `row`, or have all ended there.
 /// That shows a retry whose home had missed the first attempt.
 fn is_outdone(delta: &Row, row: &Row) -> bool {
@@ -265,20 +302,39 @@ fn is_outdone(delta: &Row, row: &Row) -> bool {
         || !lines.is_empty() && row.key_type().is_some() && !meets(&lines, &lines_of(row))
 }
 
-/// Whether every attempt at a write came after its cart was given its deadline, so that none of them has replaced that.
-fn follows_the_deadline(delta: &Row, row: &Row) -> bool {
-    let own = lines_of(delta);
-    let twins = (row.aliases()).filter(|alias| alias.iter().any(|it| own.has_seen(*it)));
-    let attempts = own.merge(&Row::killing(twins.flatten().copied()));
-    let stamps = row.live_stamps().filter(|it| attempts.has_seen(it.1));
-    let first = stamps.map(|(.., stamp)| stamp.map(|it| it.made)).min();
-    // Units of a busy line come to share the latest of their stamps.
-    let shared = row
-        .live_stamps()
-        .filter(|it| Some(it.2.map(|it| it.made)) == first);
-    attempts.without(&lines_of(row)).is_empty()
-        && attempts.covers(&Row::killing(shared.map(|it| it.1)))
-        && (first.flatten()).is_some_and(|made| Deadline::was_given_before(row, made))
+/// What a row shows of all the attempts at one write.
+struct Attempts {
+    /// The dots of their lines, as dead.
+    lines: Row,
+    /// When the first of those that are live was made. Units of a busy line come to share the latest of their stamps.
+    made: Option<Timestamp>,
+}
+
+impl Attempts {
+    fn of(delta: &Row, row: &Row) -> Self {
+        let own = lines_of(delta);
+        let twins = (row.aliases()).filter(|alias| alias.iter().any(|it| own.has_seen(*it)));
+        let lines = own.merge(&Row::killing(twins.flatten().copied()));
+        let stamps = row.live_stamps().filter(|it| lines.has_seen(it.1));
+        let made = stamps
+            .map(|(.., stamp)| stamp.map(|it| it.made))
+            .min()
+            .flatten();
+        Self { lines, made }
+    }
+
+    /// Whether the cart's deadline is surely that of an attempt, or a later one.
+    fn precede_the_deadline(&self, row: &Row) -> bool {
+        Deadline::was_given_after(row, &self.lines, self.made)
+    }
+
+    /// Whether they all surely came after it, so that none of them has replaced it.
+    fn follow_the_deadline(&self, row: &Row) -> bool {
+        let shared = (row.live_stamps()).filter(|it| it.2.map(|it| it.made) == self.made);
+        self.lines.without(&lines_of(row)).is_empty()
+            && self.lines.covers(&Row::killing(shared.map(|it| it.1)))
+            && (self.made).is_some_and(|made| Deadline::was_given_before(row, made))
+    }
 }
 
 /// The dots that make a cart exist, as dead.

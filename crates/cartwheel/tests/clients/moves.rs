@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
-use cartwheel_harness::Client;
+use anyhow::{Result, ensure};
+use cartwheel_harness::{Client, Cluster, Spec};
 use serde_json::{Value, json};
 
-use crate::{NODE, assert_has, one_node, redis, three_nodes};
+use crate::{BINARY, NODE, assert_has, one_node, redis, three_nodes};
 
 fn post(http: &mut Client, path: &str, body: Value) -> Result<(u16, Value)> {
     let answer = http.send("POST", path, &[], body.to_string().as_bytes())?;
@@ -197,6 +197,80 @@ fn a_retry_through_an_owner_that_missed_the_first_attempt_changes_no_deadline() 
     Ok(())
 }
 
+fn add_for(seconds: u32) -> Value {
+    json!({"changes": [{"op": "add", "item": "mug", "quantity": 1}], "expires_in": seconds})
+}
+
+#[test]
+fn a_retry_with_expires_in_lengthens_no_deadline_that_followed_its_first_attempt() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
+    for (key, commands) in [
+        ("a", &["PING"][..]),
+        ("b", &["EXPIRE b 1000"]),
+        ("c", &["DEL c", "HINCRBY c pen 1", "EXPIRE c 1000"]),
+        ("d", &["HDEL d mug", "HINCRBY d pen 1", "EXPIRE d 1000"]),
+    ] {
+        post_keyed(http, key, &add_for(90_000))?;
+        redis.pipeline(commands)?;
+        let deadline = http.cart(key)?.json()?["expires_at"].take();
+        assert_eq!(
+            post_keyed(http, key, &add_for(90_000))?["expires_at"],
+            deadline,
+            "{key}"
+        );
+        assert_eq!(http.cart(key)?.json()?["expires_at"], deadline, "{key}");
+    }
+    Ok(())
+}
+
+/// A first attempt with no `expires_in` leaves what one does that stops halfway.
+#[test]
+fn a_retry_beyond_a_cut_gives_no_deadline_to_the_next_cart() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
+    let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
+    let halfway = json!({"changes": add_for(1)["changes"]});
+    let keys = [("whole", add_for(5000)), ("half", halfway)];
+    let mut owners = std::collections::BTreeMap::new();
+    for (key, first) in &keys {
+        let all = cluster.owners(&format!("carts/{key}"))?;
+        owners.extend(
+            all.into_iter()
+                .filter(|it| it.starts_with("west"))
+                .map(|it| (key, it)),
+        );
+        post_keyed(http, &format!("{key}?w=3"), first)?;
+    }
+    cluster.settle()?;
+    cluster.cut_off(&["west-1", "west-2"])?;
+    for (key, _) in &keys {
+        cluster.wait_for("the checkout", |_| {
+            redis.say(&format!("DEL {key}"))?;
+            ensure!(redis.say(&format!("EXISTS {key}"))? == ":0");
+            Ok(())
+        })?;
+        http.add(key, "pen", 1)?.json()?;
+        cluster.wait_for("the retry to be saved", |cluster| {
+            post_keyed(&mut cluster.client(&owners[key]), key, &add_for(5000))
+        })?;
+    }
+    cluster.heal()?;
+    cluster.settle()?;
+    for (key, _) in &keys {
+        let path = format!("{key}?strict=true&r=3");
+        let cart = cluster.wait_for("a read", |_| http.cart(&path)?.json())?;
+        assert_eq!(
+            [&cart["items"], &cart["expires_at"]],
+            [&json!({"pen": 1}), &Value::Null],
+            "{key}"
+        );
+    }
+    Ok(())
+}
+
 #[test]
 fn a_removal_behind_a_slow_link_shortens_its_carts_deadline() -> Result<()> {
     let mut cluster = three_nodes()?;
@@ -289,4 +363,24 @@ fn the_larger_quantity_counts_beside_a_negative_one() {
     redis.call("HINCRBY ada mug -1").unwrap();
     redis.call("CART.MERGE ada guest MAX").unwrap();
     assert_eq!(redis.say("HGET ada mug").unwrap(), "3", "the line is short");
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "it passed for a retry"]
+    fn an_idempotency_key_that_is_reused_with_another_lifetime_is_refused() {
+        let cluster = one_node(&[]).unwrap();
+        let statuses = [5000, 9000].map(|seconds| {
+            let add = json!({"op": "add", "item": "mug", "quantity": 1});
+            let body = json!({"changes": [add], "expires_in": seconds});
+            let (mut http, key) = (cluster.client(NODE), [("Idempotency-Key", "k")]);
+            http.send_json("POST", "/v1/carts/ada", &key, &body)
+                .unwrap()
+                .status
+        });
+        assert_eq!(statuses[0], 200);
+        assert_eq!(statuses[1], 422, "it passed for a retry");
+    }
 }
