@@ -3,6 +3,8 @@
 //! No write spans two rows. So a transaction is split into one for each key. All are first *rehearsed* against a read, which finds
 //! out nearly every reason to apply none. One that watches any key [holds](super::holds) them all from before that until it has written.
 
+use std::time::Instant;
+
 use cartwheel_causal::{Plan, Purpose};
 use cartwheel_commands::{Command, Job, Outcome, Protocol, Reply, Step, View};
 use cartwheel_protocol::{Found, is_expiry_field};
@@ -46,6 +48,8 @@ struct Part {
     guard: Option<Version>,
     /// What its rehearsal came to, if its key is held.
     outcome: Option<Outcome>,
+    /// Otherwise that rehearsal's read and when it began, if it is small, ended while the client was there, and needs no turn.
+    timely_read: Option<(Found, Instant)>,
     round: Round,
     reply: Vec<u8>,
 }
@@ -129,6 +133,10 @@ impl Exec {
                 *permit = MemoryPermit::reserve(execution.client(), Pool::Transactions, room).await;
                 if self.watched.is_empty() {
                     rehearse_all(several, execution, None, permit).await?;
+                    let presence = &execution.client().presence;
+                    if !presence.is_certain() || presence.has_dropped_a_write() {
+                        several.iter_mut().for_each(|it| it.timely_read = None);
+                    }
                     apply_all(several, execution, None).await?;
                 } else {
                     let keys = Vec::from_iter(several.iter().map(|it| it.key.clone()));
@@ -189,6 +197,7 @@ impl Exec {
                 job,
                 guard: guard.transpose()?.copied(),
                 outcome: None,
+                timely_read: None,
                 round: Round::Gains,
                 reply: Vec::new(),
             })
@@ -260,7 +269,14 @@ async fn apply_all(
     let mut has_written = false;
     for round in parts.chunk_by_mut(|a, b| a.round == b.round && a.round != Round::Overflows) {
         let is_all_so_far = !has_written && round.len() == 1;
-        let outcomes = join_all(round.iter_mut().map(|it| it.apply(execution, holds))).await;
+        let mut outcomes = join_all(round.iter_mut().map(|it| it.apply(execution, holds))).await;
+        if has_written || outcomes.iter().any(Result::is_ok) {
+            for (part, outcome) in round.iter_mut().zip(&mut outcomes) {
+                if let Err(Failure::Abandoned) = outcome {
+                    *outcome = Box::pin(part.finish_without_client(execution)).await;
+                }
+            }
+        }
         match outcomes.into_iter().collect() {
             Ok(()) => has_written = true,
             Err(failure) if is_all_so_far => return Err(failure),
@@ -293,11 +309,15 @@ impl Part {
         holds: Option<&Holds<'_>>,
     ) -> Result<(), Failure> {
         let snapshot;
+        let (mut timely_read, began) = (None, Instant::now());
         let attempt = self.attempt(execution);
         let found = match holds {
             Some(holds) => &holds.found[self.at],
             None => match attempt.read_in_order(None).await {
                 Ok(read) => {
+                    if read.permit.is_none() && !self.job.commands()[0].needs_its_turn() {
+                        timely_read = Some((read.found.clone(), began));
+                    }
                     snapshot = read;
                     &snapshot.found
                 }
@@ -311,7 +331,7 @@ impl Part {
             answers: outcome.answers.clone(),
             ..Ran::default()
         };
-        self.outcome = holds.and(Some(outcome));
+        (self.outcome, self.timely_read) = (holds.and(Some(outcome)), timely_read);
         self.keep(reply_of_one(Ok(ran))?)
     }
 
@@ -328,6 +348,17 @@ impl Part {
             }
             None => self.attempt(execution).run().await,
         };
+        self.keep(reply_of_one(ran)?)
+    }
+
+    /// Another key has been written. A new read might find what the shopper has added since the client left, but the rehearsal's cannot have.
+    async fn finish_without_client(&mut self, execution: Execution<'_>) -> Result<(), Failure> {
+        let (found, began) = self.timely_read.take().ok_or(Failure::Abandoned)?;
+        let attempt = Attempt {
+            is_approved: true,
+            ..self.attempt(execution)
+        };
+        let ran = attempt.run_on(found, began).await;
         self.keep(reply_of_one(ran)?)
     }
 

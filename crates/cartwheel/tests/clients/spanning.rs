@@ -343,6 +343,33 @@ fn a_move_applies_whole_or_not_at_all_whenever_its_client_closes() -> Result<()>
     Ok(())
 }
 
+#[test]
+fn a_move_that_watches_nothing_is_finished_if_its_client_closes_between_its_keys() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    cluster.slow_down(&[NODE], Duration::from_millis(50))?;
+    let mut reader = Redis::connect(cluster.node("west-1").redis_addr)?;
+    for key in 0..4 {
+        let mut mover = redis(&cluster)?;
+        assert_eq!(mover.say(&format!("HSET {{t}}a{key} mug 1"))?, ":1");
+        mover.pipeline(&[
+            "MULTI",
+            &format!("HDEL {{t}}a{key} mug"),
+            &format!("HSET {{t}}b{key} mug 1"),
+        ])?;
+        mover.send(b"EXEC\r\n")?;
+        let began = Instant::now();
+        while reader.say(&format!("EXISTS {{t}}b{key}"))? != ":1" {
+            ensure!(began.elapsed() < crate::PATIENCE, "{}", mover.receive()?);
+        }
+        mover.0.get_ref().shutdown(Shutdown::Write)?;
+        // A removal that has read the key by now spares this too.
+        reader.say(&format!("HINCRBY {{t}}a{key} mug 10"))?;
+        _ = mover.receive();
+        assert_eq!(reader.say(&format!("HGET {{t}}a{key} mug"))?, "10");
+    }
+    Ok(())
+}
+
 /// Six nodes, with the one in the east that owns the tag `t`, and the one there that does not.
 fn home_and_entry() -> Result<(Cluster, [&'static str; 2])> {
     let mut cluster = Cluster::start(Spec {
@@ -404,4 +431,34 @@ fn a_transaction_whose_holds_lapse_does_not_succeed_beside_its_rival() -> Result
         assert!(count_winners(rivals)? < 2);
     }
     Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Each try pauses the renaming node once the new key shows. One that comes too late for the old key proves nothing.
+    #[test]
+    #[should_panic = "the rename was split"]
+    fn a_rename_whose_node_is_paused_between_its_writes_undoes_no_removal() {
+        crate::known_issues::run(|| {
+            let (mut cluster, [home, entry]) = home_and_entry()?;
+            cluster.slow_down(&[entry], Duration::from_millis(25))?;
+            let mut rival = Redis::connect(cluster.node(home).redis_addr)?;
+            for key in 0..50 {
+                let mut mover = Redis::connect(cluster.node(entry).redis_addr)?;
+                rival.say(&format!("HSET {{t}}old{key} mug 1 pen 1"))?;
+                let rename = format!("RENAME {{t}}old{key} {{t}}new{key}");
+                let rename = thread::spawn(move || mover.say(&rename));
+                let has_the_mug = format!("HEXISTS {{t}}new{key} mug");
+                while !rename.is_finished() && rival.say(&has_the_mug)? != ":1" {}
+                cluster.pause(entry)?;
+                let removed = rival.say(&format!("HDEL {{t}}old{key} mug"))?;
+                cluster.resume(entry)?;
+                let answer = rename.join().unwrap()?;
+                let is_undone = removed == ":1" && rival.say(&has_the_mug)? == ":1";
+                assert!(!is_undone, "the rename was split, and answered {answer}");
+            }
+            Ok(())
+        });
+    }
 }
