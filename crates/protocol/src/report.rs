@@ -4,7 +4,7 @@
 //! otherwise report units that were deleted long ago, and a previous owner would lack all that has been added since the move began.
 
 use bytes::Bytes;
-use cartwheel_causal::{Field, KeyType, Need, Row, is_item};
+use cartwheel_causal::{Field, KeyType, Need, Purpose, Row, is_item};
 use cartwheel_ring::{Key, Partition};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -16,24 +16,33 @@ use crate::store::{Digest, StoreUnavailable};
 use crate::{Refusal, Saved};
 
 /// Why Redis would refuse to add to these fields of a cart, if it would.
-pub fn why_no_number<'a>(
+pub fn why_no_number<'a>(cart: &Row, fields: impl Iterator<Item = &'a Field>) -> Option<Refusal> {
+    why_no_sum(cart, fields.map(|it| (it, 0)))
+}
+
+/// The same for so many units in each.
+pub(crate) fn why_no_sum<'a>(
     cart: &Row,
-    mut fields: impl Iterator<Item = &'a Field>,
+    adds: impl Iterator<Item = (&'a Field, u32)>,
 ) -> Option<Refusal> {
     let cart = cart.hiding_moves();
     if cart.key_type().is_some_and(|it| it != KeyType::Hash) {
         return Some(Refusal::OnlyAString);
     }
     // No add counts beside text, even if a concurrent number is what shows.
-    let is_text = |field: &Field| cart.line(field).is_some_and(|line| line.sum().is_none());
-    fields
-        .any(|it| !is_expiry_field(it) && is_text(it))
-        .then_some(Refusal::NotANumber)
+    let refusal = |(field, units): (&Field, u32)| match cart.line(field)?.sum() {
+        None => Some(Refusal::NotANumber),
+        Some(sum) => {
+            (units > 0 && sum + i128::from(units) > i64::MAX.into()).then_some(Refusal::Overflow)
+        }
+    };
+    adds.filter(|it| !is_expiry_field(it.0)).find_map(refusal)
 }
 
-/// The fields in which a write with these needs makes anything but a value.
-pub(crate) fn added_to(needs: &[Need]) -> impl Iterator<Item = &Field> {
-    (needs.iter().filter(|it| it.value_bytes == 0)).map(|it| &it.field)
+/// The fields in which a write with these needs makes anything but a value, each with the units that it adds.
+pub(crate) fn added_to(needs: &[Need]) -> impl Iterator<Item = (&Field, u32)> {
+    let units = |it: &Need| it.dots * u32::from(it.purpose == Purpose::Contents);
+    (needs.iter().filter(|it| it.value_bytes == 0)).map(move |it| (&it.field, units(it)))
 }
 
 /// Asks for a report with the confirmation of a write.

@@ -357,6 +357,9 @@ pub enum Refusal {
     /// The same.
     #[error("Operation against a key holding the wrong kind of value")]
     OnlyAString,
+    /// The same.
+    #[error("increment or decrement would overflow")]
+    Overflow,
     /// Nothing was written. Only a write with a [lifetime](Write::lifetime) is refused so.
     #[error("this deadline can be given only after a read")]
     NeedsARead,
@@ -371,6 +374,7 @@ impl Refusal {
                 | Self::CartFull { .. }
                 | Self::NotANumber
                 | Self::OnlyAString
+                | Self::Overflow
                 | Self::NeedsARead
         )
     }

@@ -38,7 +38,9 @@ pub async fn save(
         ..adding(key.clone(), adds)
     });
     let mut saved = match store::saved(execution.save(key, write).await) {
-        Err(Failure::Refused(Refusal::NotANumber | Refusal::OnlyAString | Refusal::NeedsARead)) => {
+        Err(Failure::Refused(
+            Refusal::NotANumber | Refusal::OnlyAString | Refusal::Overflow | Refusal::NeedsARead,
+        )) => {
             return Ok(None);
         }
         outcome => outcome?,

@@ -65,6 +65,7 @@ fn code_of(failure: &Failure) -> &'static str {
             Refusal::IdempotencyKeyReused
             | Refusal::CartFull { .. }
             | Refusal::NotANumber
+            | Refusal::Overflow
             | Refusal::NeedsARead,
         ) => "ERR",
         Failure::Refused(Refusal::Unconfirmed { .. })

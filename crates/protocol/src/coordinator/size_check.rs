@@ -38,7 +38,7 @@ use super::readers::{Asker, ReadConvoys, Readers};
 use super::writers::{Destination, WriteConvoys, Writer};
 use crate::local::Local;
 use crate::message::Id;
-use crate::report::{added_to, why_no_number};
+use crate::report::{added_to, why_no_sum};
 use crate::serve::Fullness;
 use crate::timing::read::SLOW_REPLY_PATIENCE;
 use crate::timing::write::{
@@ -418,11 +418,15 @@ fn overflows(cart: MeasuredCart, plan: &Plan, context: Option<&Context>, limit: 
 }
 
 /// Goes by what the write's own removals and sets leave of the cart.
-fn why_it_finds_no_number(cart: &Row, Writer { plan, context, .. }: &Writer) -> Option<Refusal> {
+fn why_it_finds_no_number(cart: &Row, writer: &Writer) -> Option<Refusal> {
+    let Writer { plan, context, .. } = writer;
     let needs = Vec::from_iter(plan.needs());
     let left = (context.as_ref())
         .map(|it| cart.merge(&plan.delta(Some(it), &unissued_dots(&needs)).ended()));
-    why_no_number(left.as_ref().unwrap_or(cart), added_to(&needs))
+    // Only a sum that is to be answered must fit, and the cart may have a retry's units already.
+    let must_fit = writer.report && writer.request.is_none();
+    let adds = added_to(&needs).map(|(field, units)| (field, if must_fit { units } else { 0 }));
+    why_no_sum(left.as_ref().unwrap_or(cart), adds)
 }
 
 /// Whether a write would add to the surplus values of a cart that may have no more. A deadline is always accepted.

@@ -2,7 +2,7 @@
 
 use cartwheel_causal::{Change, STRING_FIELD};
 use cartwheel_protocol::{Edit, Refusal, Reply, Request, Write};
-use cartwheel_sim::{SlowLink, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Host, SlowLink, cart, millis, seconds};
 
 use crate::known_issues::cluster_of;
 
@@ -64,8 +64,43 @@ fn an_add_to_a_string_is_refused_although_the_lines_of_an_expired_cart_are_still
     );
 }
 
+/// Sets the mugs to two below the largest number through one owner, and adds three through the owner `via`.
+fn assert_overflow_is_refused(cluster: &mut Cluster, via: Host) {
+    let write = |change| Write::of(cart("k"), Edit::Cart(vec![change]));
+    let set = write(Change::assigning_number(b"mug"[..].into(), i64::MAX - 2));
+    cluster.ask_unrecorded(0, Request::Write(set));
+    let mut add = |quantity| {
+        let field = b"mug"[..].into();
+        let add = Write {
+            needs_numbers: true,
+            report: true,
+            ..write(Change::Add { field, quantity })
+        };
+        cluster.ask_unrecorded(via, Request::Write(add))
+    };
+    assert!(
+        matches!(add(3), Some(Reply::Refused(it)) if it.is_client_error()),
+        "an add that overflows was saved"
+    );
+    assert!(matches!(add(2), Some(Reply::Saved(_))));
+}
+
+#[test]
+fn an_add_that_overflows_is_refused_before_it_is_saved() {
+    assert_overflow_is_refused(&mut cluster_of(1), 0);
+}
+
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic = "an add that overflows was saved"]
+    fn an_add_that_overflows_a_number_which_its_home_has_missed_is_not_saved() {
+        let mut cluster = cluster_of(1);
+        cluster
+            .hold(|it| it.to == 2 && ((it.from == 0 && it.carries_write()) || it.is_background()));
+        assert_overflow_is_refused(&mut cluster, 2);
+    }
 
     /// It cannot be taken back, since its retry would pass for saved.
     #[test]

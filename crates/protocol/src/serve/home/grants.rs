@@ -12,7 +12,7 @@ use super::offers::{Asker, Numbered, Offers};
 use super::stamping::Stamper;
 use crate::Map;
 use crate::idempotency::Receipt;
-use crate::report::{added_to, why_no_number};
+use crate::report::{added_to, why_no_sum};
 use crate::serve::{Fullness, Grant, Number, Offer, Stamped, Turn, Wanted};
 use crate::store::{StoreUnavailable, read_all};
 
@@ -259,7 +259,7 @@ fn hold_back_adds_to_text(cart: &Row, writes: &[Wanted], sources: &mut [Source])
         if write.needs_numbers
             && write.checked_up_to.is_none()
             && matches!(source, Source::New)
-            && (may_be_no_hash(cart) || why_no_number(cart, added_to(&write.needs)).is_some())
+            && (may_be_no_hash(cart) || why_no_sum(cart, added_to(&write.needs)).is_some())
         {
             *source = Source::MayBeFull(Fullness {
                 stored: *stored,
