@@ -165,6 +165,35 @@ fn an_add_that_is_kept_beside_another_type_is_answered_with_no_quantity() -> Res
     Ok(())
 }
 
+/// The west is sent none of the east's writes, and saves its own with the third node.
+#[test]
+fn an_add_through_an_owner_that_has_missed_text_or_a_type_is_told_no_number() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    cluster.cut_one_way(&["east-1"], &["west-1"])?;
+    cluster.cut_one_way(&["west-1"], &["east-1"])?;
+    let mut east = redis(&cluster)?;
+    let mut west = Redis::connect(cluster.node("west-1").redis_addr)?;
+    let mut keys = (0..).map(|it| format!("k{it}"));
+    for first in ["HSET _ mug blue", "SET _ blue", "SADD _ blue"] {
+        for adds in [
+            &["HINCRBY _ mug 1"][..],
+            &["CART.ADD _ mug 1"],
+            &["CART.ADD _ mug 1 ID click"],
+            &["MULTI", "HINCRBY _ mug 1", "HINCRBY _ mug 2", "EXEC"],
+        ] {
+            let key = keys.next().unwrap();
+            let saved = east.say(&first.replace('_', &key))?;
+            ensure!(!saved.starts_with('-'), "{saved}");
+            let replies =
+                west.pipeline(&Vec::from_iter(adds.iter().map(|it| it.replace('_', &key))))?;
+            let reply = replies[adds.len() - 1].to_string();
+            let has_a_number = reply.split(['[', ' ']).any(|it| it.starts_with(':'));
+            assert!(!has_a_number, "{first}, {adds:?} was answered with {reply}");
+        }
+    }
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
 

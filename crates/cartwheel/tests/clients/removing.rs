@@ -112,3 +112,48 @@ fn a_removal_takes_what_only_an_owner_that_is_catching_up_has() -> Result<()> {
     }
     Ok(())
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The west's owner was down for the first removal, and every node that has that is down for the second.
+    #[test]
+    #[should_panic = "the mug was removed twice"]
+    fn a_removal_counts_no_line_that_only_an_old_disk_still_has() {
+        crate::known_issues::run(|| {
+            let mut cluster = Cluster::start(Spec {
+                nodes_per_dc: 2,
+                ..Spec::new(BINARY)
+            })?;
+            cluster.client(NODE).add("k?w=3", "mug", 1)?.json()?;
+            cluster.wait_for("every owner to have the mug", |cluster| {
+                let copies = cluster.client(NODE).replicas("carts/k")?;
+                ensure!(copies.iter().all(|(_, copy)| copy["mug"] == 1));
+                Ok(())
+            })?;
+            let west = ["west-1", "west-2"];
+            let remove_through = |cluster: &mut Cluster, node| {
+                cluster.wait_for("a removal to be saved", |cluster| {
+                    let answer =
+                        Redis::connect(cluster.node(node).redis_addr)?.say("HDEL k mug")?;
+                    ensure!(answer.starts_with(':'), "{answer}");
+                    Ok(answer)
+                })
+            };
+            cluster.kill_all(&west)?;
+            remove_through(&mut cluster, NODE)?;
+            cluster.kill_all(&["east-1", "east-2", "central-1", "central-2"])?;
+            cluster.restart_all(&west)?;
+            // An attempt that is not confirmed could remove the mug, so the wait is on another key.
+            cluster.wait_for("the west to save removals", |cluster| {
+                ensure!(
+                    Redis::connect(cluster.node(west[0]).redis_addr)?.say("DEL {k}other")? == ":0"
+                );
+                Ok(())
+            })?;
+            let answer = remove_through(&mut cluster, west[0])?;
+            assert_eq!(answer, ":0", "the mug was removed twice");
+            Ok(())
+        });
+    }
+}

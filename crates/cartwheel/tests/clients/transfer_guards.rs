@@ -186,3 +186,26 @@ fn a_command_that_is_told_to_use_tls_never_speaks_plain_http() -> Result<()> {
     assert_has(outcome.unwrap_err(), "write https://");
     Ok(())
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "cannot hold 1 of the keys"]
+    fn the_export_of_a_cart_that_decrements_have_filled_can_be_imported() {
+        let cluster = Cluster::start(Spec {
+            datacenters: vec!["east".into()],
+            nodes_per_dc: 1,
+            init_args: vec!["--max-cart-bytes=42000".into()],
+            ..Spec::new(BINARY)
+        })
+        .unwrap();
+        let mut redis = redis(&cluster).unwrap();
+        let decrements = Vec::from_iter((0..42).map(|n| format!("HINCRBY k {n:0976} -1")));
+        redis.pipeline(&decrements).unwrap();
+        run(&cluster, &["export", "out"]).unwrap();
+        redis.call("DEL k").unwrap();
+        run(&cluster, &["import", "out"]).unwrap();
+        assert_eq!(redis.say("HLEN k").unwrap(), ":42");
+    }
+}
