@@ -190,6 +190,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Tidying a guest's cart took the shopper's line](bug-tidying-takes-a-line.md) (fixed, but for wrong clocks and two races): a removal now saves its time.
 - [Clearing a guest took a nameless item from the shopper](bug-clear-takes-a-nameless-line.md) (fixed): the empty name was taken for an object's.
 - [A grown cluster confirmed a write on one disk](bug-grown-cluster-saves-on-one-disk.md) (fixed where nodes can write beside the cluster file).
+- [A retry with `expires_in` gave its lifetime to the shopper's next cart](bug-retry-renews-the-next-cart.md) (fixed): it now gives only what its first attempt may owe.
 - [A machine started nodes of the old cluster beside a restore](bug-machine-passes-over-a-restore.md) (fixed): it now refuses, and new nodes that their seeds reject take no writes.
 - [An export lacked a value that was renamed onto another key](bug-export-misses-a-rename.md) (fixed): its second pass now takes changed values too.
 - [A replaced twin's trace passed for a line](bug-trace-passes-for-a-line.md) (fixed): a store now ends it.
@@ -271,7 +272,9 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [The systemd unit hid the device that tells of snapshots](bug-unit-hides-vmclock.md) (fixed, untried).
 - [`can-stop` took silence for yes, and a new disk for the old one](bug-can-stop-takes-silence-for-yes.md) (fixed).
 - [`can-stop` relied on full disks](bug-can-stop-relies-on-full-disks.md) (fixed).
-- [The feed calls an expiry from before the upgrade a delete](bug-old-expiry-passes-for-a-delete.md) (open): old rows have no epitaph.
+- [The feed called an expiry from before the upgrade a delete](bug-old-expiry-passes-for-a-delete.md) (mostly fixed): old rows have no epitaph, so their entries' order decides.
+- [An add that overflowed showed until it was taken back](bug-overflow-shows.md) (mostly fixed): its home now holds it back.
+- [Five bugs that were given tests, and no fix](bugs-left-in-the-doors.md) (open).
 - [A removal behind a slow link lost its `expires_in`](bug-slow-removal-drops-its-lifetime.md) (fixed): a slow read passed for a repeat.
 - [An export held carts that had never existed](bug-export-mixes-two-reads.md) (fixed): it laid one read over another.
 - [A renewal that saw no cart cost the cart its deadline](bug-blind-renewal-shakes-a-deadline.md) (fixed).

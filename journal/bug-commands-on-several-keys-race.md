@@ -55,4 +55,11 @@ Independent testing by a model, of this fix, found three cases.
 
 ## What is left
 
-A fault can make a hold lapse between the writes. If another write then changes a key, the command answers `-UNCONFIRMED`. So does a transaction that watches nothing, if its client closes between two keys. Commands in two data centers take no turns, as before.
+A fault can make a hold lapse between the writes. If another write then changes a key, the command answers `-UNCONFIRMED`. Commands in two data centers take no turns, as before.
+`a_rename_whose_node_is_paused_between_its_writes_undoes_no_removal` is expected to fail. A home cannot tell a paused node from a dead one, so a hold that never lapsed would stop a key's writes for good, and a longer one only needs a longer pause.
+A record of the rest of the command, which others would finish, was not built: every read of those keys would have to wait for it.
+
+## A client that closes between two keys
+
+A transaction that watches nothing reads each key again for its write, and dropped a removal if the client had gone by then. Once another key has been written, it now makes that write from its rehearsal's read, which ended while the client was there. So it takes nothing that was added since.
+`a_move_that_watches_nothing_is_finished_if_its_client_closes_between_its_keys` fails without that. It keeps up to 8 KiB for each key. A larger key, or commands that need their turn, are still dropped.

@@ -52,3 +52,17 @@ A second attack, on the round itself, found by reading no way for it to end too 
 | **Take a key anew only if it is new or has gained something** | Chosen, and the only one built. Each record is still one strict read |
 
 It is no snapshot. A line can be in both carts, or in neither if it moves twice, or if the cart that it leaves has also gained. Only a backup is a consistent cut.
+
+## A cart that gains and loses, and a write that only a new owner has
+
+*2027-01-09. Both were found by a model's review of the earlier fixes.*
+
+A key that the second pass takes for a gain may have lost a line too. That now calls for the third pass, as a lower quantity did: `an_export_has_a_line_that_leaves_a_cart_which_gains_another`.
+More passes would not help a line that moves twice, since a pass can see no change at all while it does: `an_export_has_a_line_that_moves_twice` is expected to fail.
+
+An export [waited for no member that was moving in](bug-moves-stop-scans.md). But that member votes in the partitions that it has got, and a write at `w=1` is full on it alone.
+A round now also says whom a node has yet to sync from in such partitions, and an export waits for that. Where the newcomer has no vote it is a holder, so reads find its write. The cost is one more sync for each other owner.
+The tests are `an_export_waits_for_a_new_owners_rows_though_not_for_its_move`, `a_new_owner_that_votes_is_unheard_until_its_write_has_been_fetched` and `a_new_owner_that_is_moving_in_need_not_be_heard_since_reads_find_its_write`. No real cluster has shown the miss.
+
+Waiting for the newcomers' own syncs too was built, and undone. They queue behind the move, and an export then failed after 20 s. So two new owners that both vote can still make a read's quorum without a write at `w=1` that only the third has:
+`an_export_waits_until_a_new_owner_has_every_write_where_it_votes` is expected to fail.

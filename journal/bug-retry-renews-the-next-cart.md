@@ -1,0 +1,19 @@
+# A retry with `expires_in` gave its lifetime to the shopper's next cart
+
+*2027-01-09. Status: fixed.*
+
+**Found by** independent testing by a model, of the core.
+
+**How it showed.** A keyed add with `expires_in` was retried beyond a cut, after the other side had checked out and added a pen. The pen expired, 12 times of 12. With no fault, a retry undid a later, shorter deadline, even the next cart's.
+
+**Cause.** [A repeat](bug-retry-with-expires-in.md) renewed whenever that lengthened the deadline, as it always does its own first attempt's. And a deadline is for every cart that was born before it is given.
+
+**Fix.** A lifetime belongs just after its write's first attempt. A repeat gives none if the deadline in sight names that attempt's lines, or is surely later, or if the cart has been emptied of them.
+It saves a later deadline's own dots again, so that its answer and token cover a deadline that an earlier attempt had left unconfirmed.
+A repeat that does give a lifetime gives it only to the carts that it can see. The same mistake lay there, after an attempt that had stopped halfway.
+
+**Cost.** A retry no longer moves the deadline on by the time since its first attempt. It makes as many requests as before.
+
+**What is left.** A side that has never seen the first attempt takes a retry for a new write. A retry that only removes, or whose home has missed the first attempt, still lengthens a deadline, since it cannot be told from a first request without risking an early expiry or a further read.
+
+**Tests.** `a_retry_beyond_a_cut_gives_no_deadline_to_the_next_cart` and `a_retry_with_expires_in_lengthens_no_deadline_that_followed_its_first_attempt` fail without the fix.
