@@ -10,7 +10,6 @@ KNOWN = {
     "units that were taken twice have two ids, after a retried add": "Two checkouts can get one line under two ids",
     "units that were taken twice have two ids, beside units that only one take got": "Two checkouts can get one line under two ids",
     "a take puts back what another request has removed": "A retried checkout can put back a removed line",
-    "a read in a pipeline with CART.ADD shows a cart that never was": "A read beside an unawaited `CART.ADD` can show it too early",
 }
 
 

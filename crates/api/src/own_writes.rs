@@ -64,6 +64,8 @@ pub struct Demands {
     trusts_a_quorum: bool,
     /// For an add: how many of the connection's writes were saved as it began, and what they had of its fields.
     earlier_writes: Option<Box<(u64, Row)>>,
+    /// For a read that can be made again: the same count, and the read.
+    repeatable: Option<(u64, Box<Read>)>,
 }
 
 impl Demands {
@@ -71,7 +73,7 @@ impl Demands {
         Self {
             is_strict: read.strict,
             trusts_a_quorum: read.r.is_none() && read.evidence == Evidence::None,
-            earlier_writes: None,
+            ..Self::default()
         }
     }
 }
@@ -149,7 +151,10 @@ impl<'a> OwnWrites<'a> {
 
     /// Takes in the node's answer to a request. A write is remembered, and a read gets what it lacks. A read that may
     /// still lack something is degraded, or is refused if it was strict.
-    pub fn take_in(&self, key: &Key, demands: Demands, outcome: &mut Result<Reply, Stopped>) {
+    ///
+    /// A write that was saved during a read may have followed others, which the read lacks too. If that read
+    /// [can be made again](Self::demands_of_read), its outcome asks for that, as if the row were too large.
+    pub fn take_in(&self, key: &Key, mut demands: Demands, outcome: &mut Result<Reply, Stopped>) {
         match outcome {
             _ if key.space() != Space::Cart => {}
             Ok(Reply::Saved(saved)) => {
@@ -157,12 +162,27 @@ impl<'a> OwnWrites<'a> {
                 self.remember(key, saved);
             }
             Ok(Reply::Found(found)) => {
-                self.memory().complete(key, found, &demands);
+                let mut memory = self.memory();
+                if let Some((count, read)) = demands.repeatable.take()
+                    && memory.has_outrun(key, found, count)
+                {
+                    let bytes = found.bytes().max(SMALL_ROW_BYTES);
+                    return *outcome = Ok(Reply::TooLarge { read, bytes });
+                }
+                memory.complete(key, found, &demands);
                 if demands.is_strict && found.degraded {
                     *outcome = Ok(Reply::Refused(Refusal::OnlyDegraded));
                 }
             }
             _ => {}
+        }
+    }
+
+    /// Call as a read begins, if it can be made again.
+    pub fn demands_of_read(&self, read: &Read) -> Demands {
+        Demands {
+            repeatable: Some((self.memory().writes, read.clone().into())),
+            ..Demands::of(read)
         }
     }
 
@@ -324,6 +344,14 @@ impl Memory {
             && (self.notes.dots_of(key, Among::All)).all(|dots| read.covers(&dots))
     }
 
+    /// Whether a quorum's read lacks a write, and one has been saved since the first so many.
+    fn has_outrun(&self, key: &Key, found: &Found, count: u64) -> bool {
+        let own = (self.writes > count && !found.degraded).then(|| self.keys.get(key));
+        (own.flatten()).is_some_and(|it| {
+            it.latest > count && !it.is_only_dots && !found.decoded.covers(&it.row)
+        })
+    }
+
     fn complete(&mut self, key: &Key, found: &mut Found, demands: &Demands) {
         let is_enough = !found.degraded && demands.trusts_a_quorum;
         match self.keys.get_mut(key).map(|own| own.beyond(is_enough)) {
@@ -464,6 +492,28 @@ mod tests {
             memory.complete(&key(0), &mut found, &Demands::of(&Read::of(key(0))));
             assert_eq!(found.degraded, was_degraded || !is_on_quorum);
         }
+    }
+
+    #[test]
+    fn a_read_is_made_again_if_it_lacks_a_write_that_was_saved_meanwhile() {
+        let limits = crate::limits::limits();
+        let own_writes = OwnWrites::new(&limits);
+        let finish = |demands| {
+            let mut outcome = Ok(Reply::Found(Found {
+                degraded: false,
+                ..degraded_read()
+            }));
+            own_writes.take_in(&key(0), demands, &mut outcome);
+            outcome
+        };
+        let overtaken = own_writes.demands_of_read(&Read::of(key(0)));
+        let delta = add(&mut Memory::default(), 0, true);
+        own_writes.remember(&key(0), &mut saved(delta.clone()));
+        let Ok(Reply::TooLarge { read, .. }) = finish(overtaken) else {
+            panic!("it shows the add without the writes before that");
+        };
+        let again = finish(own_writes.demands_of_read(&read));
+        assert!(matches!(again, Ok(Reply::Found(it)) if *it.decoded == delta));
     }
 
     #[test]

@@ -105,17 +105,23 @@ impl Execution<'_> {
     /// `known_bytes` is the size that an earlier attempt met.
     pub async fn fetch(
         &self,
-        read: Read,
+        mut read: Read,
         known_bytes: Option<usize>,
     ) -> (Result<node::Reply, Stopped>, Option<MemoryPermit>) {
         let Environment {
             store, own_writes, ..
         } = self.environment;
-        let (key, demands) = (read.key.clone(), Demands::of(&read));
-        let (mut outcome, permit) =
-            read_within_budget(&store.handle, self, read, known_bytes).await;
-        own_writes.take_in(&key, demands, &mut outcome);
-        (outcome, permit)
+        // This ends, since only so many commands can begin before this one is answered.
+        loop {
+            let (key, demands) = (read.key.clone(), own_writes.demands_of_read(&read));
+            let (mut outcome, permit) =
+                read_within_budget(&store.handle, self, read, known_bytes).await;
+            own_writes.take_in(&key, demands, &mut outcome);
+            match outcome {
+                Ok(node::Reply::TooLarge { read: again, .. }) => read = *again,
+                outcome => return (outcome, permit),
+            }
+        }
     }
 
     /// Reserves for a row of so many bytes, whatever its size.

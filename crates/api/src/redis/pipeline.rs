@@ -668,7 +668,7 @@ impl<'a> Pipeline<'a> {
         let key = request.key().expect("a listing is a survey").clone();
         let (mut is_small, mut demands) = (true, Demands::default());
         if let Request::Read(read) = &mut request {
-            demands = Demands::of(read);
+            demands = self.environment.own_writes.demands_of_read(read);
             read.max_bytes = SMALL_ROW_BYTES;
             is_small = client.limits.size_hints.expects_small(&read.key);
         } else if let Request::Write(write) = &request {
