@@ -14,6 +14,7 @@ use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, SlowLink, cart, millis, seconds};
 
 mod handover;
+mod no_keeper;
 
 use self::Order::{Add, Delete, Expire, Get, Length, Remove, Set, SetIfAbsent};
 
