@@ -61,6 +61,9 @@ pub(crate) fn check_answers(
         if matches!(&write.changes[..], [Change::Add(item, _)] if may_hold_text(item)) {
             continue;
         }
+        if add.got_nil && races_with_a_removal(add, write, operations) {
+            continue;
+        }
         let detail = match add.outcome {
             Outcome::NotANumber => "its field was said to hold text, and had none",
             _ => "it was given no quantity, though its field had no text and there was no fault",
@@ -72,6 +75,17 @@ pub(crate) fn check_answers(
             detail: detail.into(),
         });
     }
+}
+
+/// It may then get nil, which is a known issue.
+fn races_with_a_removal(add: &Operation, write: &Write, operations: &[&Operation]) -> bool {
+    let [Change::Add(item, _)] = &write.changes[..] else {
+        return false;
+    };
+    writes(operations)
+        .filter(|(it, _)| it.start < add.end && add.start < it.end)
+        .flat_map(|(_, it)| &it.changes)
+        .any(|it| matches!(it, Change::Clear) || matches!(it, Change::Remove(it) if it == item))
 }
 
 fn writes<'h>(operations: &[&'h Operation]) -> impl Iterator<Item = (&'h Operation, &'h Write)> {

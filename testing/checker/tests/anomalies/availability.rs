@@ -158,3 +158,15 @@ fn an_add_gets_nil_only_beside_text_or_in_a_fault() {
     stock(&mut s, 1, assign("mug", "blue"), SAVED_BY_STOCK);
     assert_eq!(s.with(nil_after(20 * SECOND)), []);
 }
+
+#[test]
+fn a_nil_is_also_excused_while_its_own_line_is_being_removed() {
+    for (item, takes, is_excused) in [("mug", 9, true), ("pen", 9, false), ("mug", 1, false)] {
+        let mut s = cart();
+        stock(&mut s, 1, Change::Remove(item.into()), SAVED_BY_STOCK);
+        stock(&mut s, 1, add("mug", 1), SAVED_BY_STOCK).got_nil = true;
+        let removal = s.history.operations.iter_mut().nth_back(1).unwrap();
+        removal.end = removal.start + takes;
+        assert_eq!(s.found().is_empty(), is_excused, "{item} {takes}");
+    }
+}

@@ -320,3 +320,29 @@ fn an_add_is_not_told_its_quantity_by_a_read_of_previous_owners() {
     }
     cluster.finish();
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "it was told nil"]
+    fn an_add_is_told_its_quantity_although_another_data_center_removes_it_at_once() {
+        let key = cart("k");
+        let (mut cluster, owner) = a_mug_on_slow_fallbacks(&key, 0);
+        let far = cluster.owners(&key)[1];
+        cluster.hold(move |item| item.from == owner && item.asks_for_read());
+        let added = cluster.begin(owner, &key, add("mug", 1));
+        cluster.run_for(millis(100));
+        let seen = cluster.read(far, &key);
+        assert_eq!(cluster.says(seen), "2 mug");
+        let removal = Write {
+            w: 3,
+            ..remove(seen, "mug")
+        };
+        cluster.save(far, &key, removal);
+        cluster.release();
+        cluster.wait(added);
+        let reported = cluster.operation(added).reported;
+        assert_eq!(reported.filter(|it| *it > 0).expect("it was told nil"), 2);
+    }
+}
