@@ -19,13 +19,14 @@
 //! Attempts on two sides of a split see none of each other's claims, and both go ahead. Otherwise every read must include all
 //! that was saved before it. `tests/merges.rs` tries every order of these steps, and `tests/split_merges.rs` adds the splits.
 
+mod leftovers;
 mod receiver;
 
 pub use receiver::Receiver;
 
 use crate::encoding::{Malformed, put, take};
 use crate::labels::Kind;
-use crate::moves::{Move, Moves, Notes, among, meet};
+use crate::moves::{Move, Moves, Notes, among, meet, stubs};
 use crate::row::{DEAD, Run};
 use crate::{Actor, Assignment, Dot, Row, Span, Terms, Timestamp, is_item, item_detailed_by};
 
@@ -53,6 +54,8 @@ pub struct Attempt {
     held: Option<Held>,
     /// The dots of the lines that the receiving cart had removed, at the last read.
     spurned: Row,
+    /// The same read left it in doubt of a line that the terms count on.
+    is_in_doubt: bool,
     /// Its driver sets this once any of its reads or writes has been degraded.
     pub is_degraded: bool,
     /// And this if an owner of the guest's cart was out of reach.
@@ -158,6 +161,7 @@ impl Attempt {
             next_dot: first_dot(random),
             held: None,
             spurned: Row::default(),
+            is_in_doubt: false,
             is_degraded: false,
             has_missed_an_owner: false,
             are_removals_dated: false,
@@ -173,6 +177,21 @@ impl Attempt {
     /// Whether it has set out to move any of these dots of the guest's.
     pub fn claims_any_of(&self, dots: &Row) -> bool {
         (self.held.as_ref()).is_some_and(|held| meet(&held.claim.dots, dots))
+    }
+
+    /// Whether its last step leaves a line with the guest that a later attempt could move.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt
+    }
+
+    /// Whether an earlier attempt with the same idempotency key has finished, and left any of these dots with the guest.
+    pub fn has_left_any_of(&self, dots: &Row, guest: &Row) -> bool {
+        meet(&self.receipt_for_staying(dots), guest)
+    }
+
+    fn receipt_for_staying(&self, dots: &Row) -> Row {
+        let of_key = |it: Span| stubs("cartwheel stayed", &it.lane.0.to_le_bytes(), dots);
+        self.receipt.map(of_key).unwrap_or_default()
     }
 
     /// The delta that takes the attempt's claim back, if it has one to take back. It must not be saved once a graft has been sent.
@@ -202,6 +221,7 @@ impl Attempt {
         now: Timestamp,
     ) -> Step {
         let (stored, guest) = (guest, &guest.merge(&Moves::of(guest).closing()));
+        self.is_in_doubt = false;
         let all = Vec::from_iter(claims_in(guest));
         let (ours, rivals): (Vec<_>, Vec<_>) =
             all.iter().partition(|it| it.claim.cart == self.cart);
@@ -220,8 +240,14 @@ impl Attempt {
         let standing = match held.map(|held| held.standing) {
             Some(Standing::Proposed(ballot)) => Standing::Accepted(ballot),
             Some(_) => {
-                return (self.renewing(cart, lines, &ours))
-                    .unwrap_or_else(|| self.moving(cart, stored, lines, &ours, hidden, now));
+                // Opposite merges that have stopped halfway would wait for each other for good.
+                self.is_in_doubt =
+                    (cart.is_degraded || ours.len() == 1) && !self.doubtful(cart, lines).is_empty();
+                return (self
+                    .dropping_leftovers(cart, stored, lines)
+                    .map(Step::Claim))
+                .or_else(|| self.renewing(cart, lines, &ours))
+                .unwrap_or_else(|| self.moving(cart, stored, lines, &ours, hidden, now));
             }
             None if lines.runs.is_empty() => {
                 return self.moving(cart, stored, lines, &ours, hidden, now);
@@ -355,7 +381,11 @@ impl Attempt {
             clearing.extend([Row::killing([*dot]), claim.dots.without(&moved)]);
         }
         let leaving = lines.before(&self.staying(cart, lines, ours));
-        let raising = self.raising(cart, &lines.before(&leaving));
+        let staying = lines.before(&leaving);
+        let raising = self.raising(cart, &staying);
+        graft.push(self.needing_leftovers(cart, lines));
+        clearing.push(self.noting_leftovers(cart, &staying));
+        clearing.push(self.receipt_for_staying(&staying));
         for (lines, stays) in [(&leaving, false), (&raising, true)] {
             if lines.runs.is_empty() {
                 continue;

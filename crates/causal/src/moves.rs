@@ -263,7 +263,7 @@ impl<'a> Moves<'a> {
         let surplus = self.surplus(&moves, &moved, &at_once.merge(in_turn), &given);
         let taking = surplus.merge(&unfinished);
         let again = shortfall::units(self.guest, &moves, due, &given.without(&taking));
-        let stubs = |kind| Row::killing(taking.spans().map(|span| stub(kind, cart, span)));
+        let stubs = |kind| stubs(kind, cart, &taking);
         (!taking.is_empty() || !again.is_empty()).then(|| Correction {
             guest: guest.clone(),
             cart: cart.into(),
@@ -389,12 +389,24 @@ fn given_but_for(kind: &str, moves: &[&Move], dead: &Row) -> Row {
 }
 
 /// The dots that say how far these have been taken back from a cart. Two carts can have the same dots of a graft.
-fn stub(kind: &str, cart: &[u8], span: Span) -> Span {
+pub(crate) fn stub(kind: &str, cart: &[u8], span: Span) -> Span {
     let actor = derived_actor(kind, cart, span.lane.actor().lane(0).0, None);
     Span {
         lane: actor.lane(span.lane.number()),
         ..span
     }
+}
+
+pub(crate) fn stubs(kind: &str, cart: &[u8], dots: &Row) -> Row {
+    Row::killing(dots.spans().map(|span| stub(kind, cart, span)))
+}
+
+/// Those of some dots for which a row has a stub of this kind that names no cart, as dead.
+pub(crate) fn with_stubs(kind: &str, dots: &Row, row: &Row) -> Row {
+    let seen = Dots::from_iter(row.spans());
+    Row::killing(dots.spans().flat_map(|span @ Span { lane, .. }| {
+        (seen.within(stub(kind, &[], span))).map(move |it| Span { lane, ..it })
+    }))
 }
 
 fn union<'a>(rows: impl Iterator<Item = &'a Row>) -> Row {

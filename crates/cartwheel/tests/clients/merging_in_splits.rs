@@ -241,52 +241,46 @@ fn a_merge_that_leaves_a_line_with_the_guest_says_that_it_is_degraded() -> Resul
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
+/// Gives the cluster after a login that has left the mugs with the guest.
+fn after_a_login() -> Result<Cluster> {
+    let cluster = without_the_west()?;
+    let mut redis = redis(&cluster)?;
+    redis.call("HSET ada mug 3")?;
+    redis.call("HSET guest mug 2")?;
+    redis.call("CART.MERGE ada guest ID first MAX")?;
+    Ok(cluster)
+}
 
-    /// Gives the cluster after a login that has left the mugs with the guest.
-    fn after_a_login() -> Result<Cluster> {
-        let cluster = without_the_west()?;
-        let mut redis = redis(&cluster)?;
-        redis.call("HSET ada mug 3")?;
-        redis.call("HSET guest mug 2")?;
-        redis.call("CART.MERGE ada guest ID first MAX")?;
-        Ok(cluster)
-    }
+#[test]
+fn the_next_login_brings_back_nothing_that_was_merged_with_an_owner_down() -> Result<()> {
+    let cluster = after_a_login()?;
+    let mut redis = redis(&cluster)?;
+    assert_eq!(redis.say("DEL ada")?, ":1");
+    redis.call("CART.MERGE ada guest ID next MAX")?;
+    assert_eq!(redis.say("HGETALL ada")?, "[]", "bought mugs are back");
+    Ok(())
+}
 
-    #[test]
-    #[should_panic = "bought mugs are back"]
-    fn the_next_login_brings_back_nothing_that_was_merged_with_an_owner_down() {
-        let cluster = after_a_login().unwrap();
-        let mut redis = redis(&cluster).unwrap();
-        assert_eq!(redis.say("DEL ada").unwrap(), ":1");
-        let next = "CART.MERGE ada guest ID next MAX";
-        redis.call(next).unwrap();
-        let cart = redis.say("HGETALL ada").unwrap();
-        assert_ne!(cart, "[mug 2]", "bought mugs are back");
-    }
+#[test]
+fn a_strict_merge_leaves_no_line_with_the_guest() -> Result<()> {
+    let cluster = after_a_login()?;
+    let mut redis = redis(&cluster)?;
+    redis.call("HSET other mug 2 pen 1")?;
+    assert_has(redis.say("CART.MERGE ada other STRICT MAX")?, "UNAVAILABLE");
+    assert_eq!(redis.say("HGETALL ada")?, "[mug 3]");
+    // Its claim is gone.
+    redis.call("CART.MERGE bob other STRICT MAX")?;
+    assert_eq!(redis.say("HGETALL bob")?, "[mug 2 pen 1]");
+    Ok(())
+}
 
-    #[test]
-    #[should_panic = "a strict merge is degraded"]
-    fn a_strict_merge_leaves_no_line_with_the_guest() {
-        let cluster = after_a_login().unwrap();
-        let mut redis = redis(&cluster).unwrap();
-        redis.call("HSET other mug 2").unwrap();
-        let reply = redis.say("CART.MERGE ada other STRICT MAX").unwrap();
-        assert!(!reply.starts_with("[:1 "), "a strict merge is degraded");
-    }
-
-    #[test]
-    #[should_panic = "the retry hides that a line was left"]
-    fn the_retry_of_a_merge_that_left_a_line_says_that_it_is_degraded() {
-        let cluster = after_a_login().unwrap();
-        let mut redis = redis(&cluster).unwrap();
-        let retry = "CART.MERGE ada guest ID first MAX";
-        let says_whole = redis.say(retry).unwrap().starts_with("[:0 ");
-        let is_left = redis.say("HGET guest mug").unwrap() == "2";
-        assert!(
-            !(says_whole && is_left),
-            "the retry hides that a line was left"
-        );
-    }
+#[test]
+fn the_retry_of_a_merge_that_left_a_line_says_that_it_is_degraded() -> Result<()> {
+    let cluster = after_a_login()?;
+    let mut redis = redis(&cluster)?;
+    let retry = "CART.MERGE ada guest ID first MAX";
+    assert_has(redis.say(retry)?, "[:1 ");
+    assert_eq!(redis.say("HDEL guest mug")?, ":1");
+    assert_has(redis.say(retry)?, "[:0 ");
+    Ok(())
 }

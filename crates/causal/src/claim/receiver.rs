@@ -14,7 +14,10 @@ pub struct Receiver {
     pub shown: Row,
     /// The dots that it shows as superseded because they have expired.
     pub expired: Row,
+    /// Some owner may have a write that the read lacks.
     pub is_degraded: bool,
+    /// It has every write that most owners have.
+    pub is_majority: bool,
 }
 
 impl Receiver {
@@ -79,21 +82,25 @@ impl Attempt {
     /// receiving cart that may have gone, or be on its way out.
     pub(super) fn staying(&self, cart: &Receiver, lines: &Row, ours: &[&Entry]) -> Row {
         let mut staying = self.spurned(cart, lines, ours);
-        if self.terms.depend_on_the_shopper() {
-            let mut doubtful = cart.shown.before(&lines.graft(&self.guest));
-            if !cart.is_degraded {
-                let claimed = claims_in(&cart.shown).map(|it| it.claim.dots);
-                doubtful = among(&doubtful, &Row::merge_all(&mut Vec::from_iter(claimed)));
-            }
-            let is_fitted =
-                |item: &&[u8]| self.terms.takes_larger || self.terms.plain.contains(*item);
-            staying.extend(
-                items(lines)
-                    .filter(is_fitted)
-                    .filter(|it| doubtful.has_line(it)),
-            );
-        }
+        staying.extend(self.doubtful(cart, lines));
         Row::killing(with_details(lines, &staying).live_spans())
+    }
+
+    pub(super) fn doubtful<'a>(&self, cart: &Receiver, lines: &'a Row) -> Vec<&'a [u8]> {
+        if !self.terms.depend_on_the_shopper() {
+            return Vec::new();
+        }
+        let mut doubtful = cart.shown.before(&lines.graft(&self.guest));
+        if !cart.is_degraded {
+            let claimed = claims_in(&cart.shown).map(|it| it.claim.dots);
+            doubtful = among(&doubtful, &Row::merge_all(&mut Vec::from_iter(claimed)));
+        }
+        Vec::from_iter(self.fitted(lines).filter(|it| doubtful.has_line(it)))
+    }
+
+    /// The items for which the terms count on the receiving cart's line.
+    pub(super) fn fitted<'a>(&self, lines: &'a Row) -> impl Iterator<Item = &'a [u8]> {
+        items(lines).filter(|it| self.terms.takes_larger || self.terms.plain.contains(*it))
     }
 
     /// Those of the `staying` lines by which `max` raises the cart's, if every node knows of moves that [stay](crate::moves::Notes::stays).

@@ -139,6 +139,7 @@ impl Writer {
             local.settings.level >= Level::V12 && context.is_some() && !plan.is_for_an_object;
         let mut date = may_be_dated.then(|| local.time().time);
         plan.began = date;
+        plan.has_low_w = is_minority(local, w) || w.is_some_and(|w| w < local.settings.w);
         plan.date = date.take_if(|_| may_miss_a_merge(local, &key, w));
         let mut writer = Self::new(ticket, plan, context, timestamp, stamping);
         writer.date = date;
@@ -449,8 +450,11 @@ impl Writer {
 /// Whether a merge of this cart may be saved on none of the write's replicas.
 fn may_miss_a_merge(local: &Local, key: &Key, w: Option<usize>) -> bool {
     let is_late = |it: &NodeId| local.peers.link(*it) != Standing::Prompt;
+    is_minority(local, w) || local.owners_of(key).iter().any(is_late)
+}
+
+fn is_minority(local: &Local, w: Option<usize>) -> bool {
     w.unwrap_or(local.settings.w) <= local.view.replicas() / 2
-        || local.owners_of(key).iter().any(is_late)
 }
 
 pub(super) fn instant(local: &Local) -> Instant {

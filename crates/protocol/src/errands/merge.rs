@@ -30,6 +30,10 @@ pub enum Inexact {
         "too few owners of the receiving cart are in reach to tell what it has; this attempt moved nothing, so try again later"
     )]
     ShopperUnread,
+    #[error(
+        "a line that both carts have may be leaving the receiving cart, since one of its owners is away or another merge is moving the line; this attempt moved nothing, so try again later"
+    )]
+    SharedLineInDoubt,
     #[error("the guest's cart kept changing; this attempt moved nothing, so try again")]
     KeptChanging,
     #[error(
@@ -90,7 +94,7 @@ pub struct Merged {
     pub saved: Option<Saved>,
     /// Whether a read of the guest's cart, or one of the writes, was degraded.
     pub degraded: bool,
-    /// Whether a line that this attempt had claimed has stayed with the guest.
+    /// Whether a line that this request had claimed has stayed with the guest, at this attempt or an earlier one.
     pub has_left_lines: bool,
 }
 
@@ -216,6 +220,7 @@ impl Merge {
                 expired: it.moment.hidden().clone(),
                 // The small side of a split may have removed what a majority shows.
                 is_degraded: it.degraded || it.moment.misses_an_owner || carts.lacks_an_owner,
+                is_majority: !it.degraded && door.are_all_own_writes_in(&self.cart, &it.decoded),
             });
             match attempt.next_into(&receiver.unwrap_or_default(), &stored, moment.hidden(), now) {
                 Step::Yield => return Err(Inexact::Contested.into()),
@@ -224,6 +229,9 @@ impl Merge {
                     holds.release(door).await;
                     attempt.is_degraded |=
                         self.save_claim(door, claim, attempt.is_degraded).await?;
+                }
+                Step::Move { .. } if self.strict && attempt.is_in_doubt() => {
+                    return Err(Inexact::SharedLineInDoubt.into());
                 }
                 Step::Move {
                     mut graft,
@@ -269,7 +277,8 @@ impl Merge {
                     let left = expiry::dots_of_lines(&stored.merge(&clearing).hiding_moves());
                     return Ok(Move {
                         empties: self.terms.items.is_none() && left.without(first_lines) == left,
-                        leaves_claimed_lines: attempt.claims_any_of(&left),
+                        leaves_claimed_lines: attempt.claims_any_of(&left)
+                            || attempt.has_left_any_of(&left, &stored),
                         graft,
                         stamp: shopper.and_then(|it| it.moment.stamping(Some(&it.decoded), None)),
                         clearing,

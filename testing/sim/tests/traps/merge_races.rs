@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
 use cartwheel_causal::{Change, Row, Terms, Timestamp};
-use cartwheel_protocol::errands::merge::{self, Inexact, Merge};
+use cartwheel_protocol::errands::merge::{self, Inexact, Merge, Merged};
 use cartwheel_protocol::{
     Deadline, Edit, Evidence, Found, InTurn, Level, Read, Refusal, Reply, Request, Saved, Write,
 };
@@ -133,18 +133,35 @@ fn merge_beside(
         idempotency_key: None,
         terms,
     };
+    run_beside(cluster, host, &merge, step, rival).expect("the merge failed");
+}
+
+pub fn run(cluster: &mut Cluster, host: Host, merge: &Merge) -> Option<Merged> {
+    run_beside(cluster, host, merge, 0, |_| {})
+}
+
+pub fn run_beside(
+    cluster: &mut Cluster,
+    host: Host,
+    merge: &Merge,
+    step: usize,
+    rival: impl FnOnce(&mut Cluster),
+) -> Option<Merged> {
+    let random = (cluster.now().as_micros() as u64) << 24;
     let door = Door {
         cluster: cluster.into(),
         host,
         steps_left: step.into(),
         rival: Some(rival).into(),
     };
-    let outcome = pin!(merge.run(&door, (host as u64 + 1) << 40))
-        .poll(&mut Context::from_waker(Waker::noop()));
-    assert!(matches!(outcome, Poll::Ready(Ok(_))));
+    let outcome = pin!(merge.run(&door, random)).poll(&mut Context::from_waker(Waker::noop()));
+    let Poll::Ready(outcome) = outcome else {
+        unreachable!("the door never waits");
+    };
     if let Some(rival) = door.rival.take() {
         rival(&mut door.cluster.borrow_mut());
     }
+    outcome.ok()
 }
 
 fn adding(item: &str, quantity: u32) -> Change {

@@ -1,0 +1,135 @@
+//! A line that a merge has left with the guest is dropped by the next if the shopper has had it, and otherwise moves.
+
+use cartwheel_causal::{Change, Terms};
+use cartwheel_protocol::errands::merge::Merge;
+use cartwheel_protocol::{Edit, Level, Reply, Request, Write};
+use cartwheel_sim::{Cluster, Host, cart, seconds};
+
+use crate::merge_races::run;
+use crate::merges::{read, save, shown};
+use crate::missed_deadlines::nine_at;
+use crate::neighbours;
+
+const GUEST: &str = "guest";
+const ADA: &str = "ada";
+
+fn add(cluster: &mut Cluster, host: Host, key: &str, item: &str, quantity: u32) {
+    let field = item.as_bytes().into();
+    save(
+        cluster,
+        host,
+        cart(key),
+        None,
+        Change::Add { field, quantity },
+    );
+}
+
+/// Ada has three mugs. Gives her cart's owners.
+fn carts(guests_mugs: u32) -> (Cluster, [Host; 3]) {
+    let (mut cluster, owners @ [a, ..]) = nine_at(Level::NEWEST, &cart(ADA));
+    cluster.run_for(seconds(2));
+    add(&mut cluster, a, ADA, "mug", 3);
+    add(&mut cluster, a, GUEST, "mug", guests_mugs);
+    cluster.run_for(seconds(1));
+    (cluster, owners)
+}
+
+fn max() -> Terms {
+    Terms {
+        takes_larger: true,
+        ..Terms::default()
+    }
+}
+
+fn plain() -> Terms {
+    Terms {
+        plain: [b"mug"[..].into()].into(),
+        ..Terms::default()
+    }
+}
+
+/// Says whether it has left a line.
+fn merge(cluster: &mut Cluster, host: Host, [from, to]: [&str; 2], terms: Terms) -> bool {
+    let merge = Merge {
+        cart: cart(to),
+        guest: cart(from),
+        w: None,
+        strict: false,
+        idempotency_key: None,
+        terms,
+    };
+    run(cluster, host, &merge).unwrap().has_left_lines
+}
+
+fn check_out(cluster: &mut Cluster, host: Host, w: Option<usize>) {
+    let write = Write {
+        context: Some(read(cluster, host, ADA).context()),
+        w,
+        ..Write::of(cart(ADA), Edit::Cart(vec![Change::Clear]))
+    };
+    let reply = cluster.ask_unrecorded(host, Request::Write(write));
+    assert!(matches!(reply, Some(Reply::Saved(_))), "{reply:?}");
+}
+
+fn in_the_end(cluster: &mut Cluster) -> [String; 2] {
+    cluster.heal();
+    cluster.settle();
+    cluster.run_for(seconds(60));
+    [GUEST, ADA].map(|key| shown(cluster, 0, key))
+}
+
+#[test]
+fn a_line_that_stayed_with_the_guest_does_not_come_back_once_it_is_bought() {
+    for (first, next) in [
+        (max(), max()),
+        (plain(), plain()),
+        (max(), Terms::default()),
+    ] {
+        for (mugs, is_back) in [(2, false), (2, true), (5, false), (5, true)] {
+            let (mut cluster, [a, _, c]) = carts(mugs);
+            cluster.kill(c);
+            cluster.run_for(seconds(10));
+            assert!(merge(&mut cluster, a, [GUEST, ADA], first.clone()));
+            check_out(&mut cluster, a, None);
+            if is_back {
+                in_the_end(&mut cluster);
+            }
+            add(&mut cluster, a, GUEST, "mug", 1);
+            assert!(!merge(&mut cluster, a, [GUEST, ADA], next.clone()));
+            assert_eq!(
+                in_the_end(&mut cluster),
+                ["", "1 mug"],
+                "{next:?} {mugs} {is_back}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_line_that_stayed_with_the_guest_moves_if_the_shoppers_had_gone_beyond_a_cut() {
+    for w in [None, Some(1)] {
+        let (mut cluster, [a, _, c]) = carts(2);
+        let [d, e] = neighbours(&cluster, c);
+        cluster.isolate(&[c, d, e]);
+        check_out(&mut cluster, c, w);
+        assert!(merge(&mut cluster, a, [GUEST, ADA], max()));
+        assert_eq!(in_the_end(&mut cluster), ["2 mug", ""]);
+        merge(&mut cluster, a, [GUEST, ADA], max());
+        assert_eq!(in_the_end(&mut cluster), ["", "2 mug"], "{w:?}");
+    }
+}
+
+#[test]
+fn a_line_that_stayed_with_the_guest_moves_if_another_merge_has_counted_on_it() {
+    for source in [ADA, "later"] {
+        let (mut cluster, [a, _, c]) = carts(3);
+        add(&mut cluster, a, "later", "mug", 3);
+        cluster.kill(c);
+        assert!(merge(&mut cluster, a, [GUEST, ADA], max()));
+        in_the_end(&mut cluster);
+        assert!(!merge(&mut cluster, a, [source, GUEST], max()));
+        check_out(&mut cluster, a, None);
+        merge(&mut cluster, a, [GUEST, ADA], max());
+        assert_eq!(in_the_end(&mut cluster), ["", "3 mug"], "{source}");
+    }
+}
