@@ -12,7 +12,7 @@
 //!
 //! **A guest that has been emptied gives nothing back.** A shop may clear the guest's cart after the login, and no node can tell that
 //! from a clear that came first. So once the row [shows an emptying](Moves::was_emptied) that a merge did not know of, the shopper keeps
-//! every line of that merge which has ended, whatever ended it.
+//! every line of that merge which has ended, whatever ended it, unless it was [sold](sales).
 //!
 //! **Nor does an edit that comes after the merge**, with a context from before it. A replica that has the move stores such a write only
 //! together with the dots that [spare](Moves::sparing) the shopper's units. One that may meet no such replica saves its [date](dates).
@@ -29,6 +29,7 @@
 mod dates;
 mod doubles;
 mod record;
+mod sales;
 mod shortfall;
 
 use std::borrow::Cow;
@@ -216,7 +217,8 @@ impl<'a> Moves<'a> {
             }
             let live = self.guest.live_runs().take_while(|_| !staying.is_empty());
             let live = live.flat_map(|(label, span)| images(&it.guest, label, span));
-            staying.seen().without(&Row::killing(live))
+            let sold = images_among(&it.guest, &self.guest.sold(&it.dots), &it.brought);
+            staying.seen().without(&Row::killing(live.chain(sold)))
         });
         Row::merge_all(&mut Vec::from_iter(kept))
     }

@@ -4,11 +4,11 @@
 //! the lines that it ends and the deadline that it gives. Any write that kills a deadline saves a **drop** on it. A deadline lists the
 //! [`Sign`]s that are no news to it, and [any other](super::footing) limits what it takes.
 
-use cartwheel_causal::{Allocation, Context, Row, STRING_FIELD, Sign};
+use cartwheel_causal::{Allocation, Context, Row, STRING_FIELD, Sign, Timestamp};
 
 use super::records::{DEADLINE, IDLE, Lifetime, Record, is_expiry_field, is_involved};
 use super::stamping::lines;
-use super::timeline::common;
+use super::timeline::{Timeline, common};
 
 /// What a write may record of its doubts. Reads obey both kinds of record.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -27,6 +27,16 @@ pub fn with_signs(mut delta: Row, context: Option<&Context>) -> Row {
         delta = delta.merge(&Sign::Drop.on(&killed));
     }
     delta
+}
+
+/// What a merge saves with its last write if that empties the guest's cart, which it leaves as `row`: the end of the old deadline.
+/// The write's review finds any that the merge has not read, but its node may not live to save that.
+pub fn after_a_login(row: &Row, now: Timestamp, rules: Rules) -> Row {
+    let dropped = Timeline::at(row, now).older_than_every_line();
+    match rules {
+        Rules::Footings => dropped,
+        Rules::Signs => dropped.merge(&Sign::Drop.on(&dropped)),
+    }
 }
 
 /// What a write has yet to save, if most owners may have missed it.

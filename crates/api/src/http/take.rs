@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::Json;
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use cartwheel_causal::Row;
-use cartwheel_protocol::errands::take::removal;
+use cartwheel_protocol::errands::take::{MERGES_PATIENCE, PAUSE, meets_a_merge, removal};
 use cartwheel_protocol::{self as node, Edit, Evidence, Found, Read, Refusal, Reply, Write};
 use cartwheel_ring::Key;
 use cartwheel_runtime::clock;
@@ -97,9 +98,16 @@ async fn take(
         false => Need::Preferred,
     });
     let mut found = reservation.read(store, read.clone()).await?;
+    let began = Instant::now();
+    while meets_a_merge(&found, request) && began.elapsed() < MERGES_PATIENCE {
+        drop(found);
+        tokio::time::sleep(PAUSE).await;
+        found = reservation.read(store, read.clone()).await?;
+    }
+    let level = store.handle.level().of_protocol();
     loop {
         client.ensure_present(&found.decoded)?;
-        let (lines, write) = removal(read.key.clone(), &found, request, clock::timestamp());
+        let (lines, write) = removal(read.key.clone(), &found, request, clock::timestamp(), level);
         let turn = place.turn(&found);
         match place.is_given_up() {
             Ok(is_out_of_turn) => found.degraded |= is_out_of_turn,

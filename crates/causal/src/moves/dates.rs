@@ -49,6 +49,12 @@ impl Plan {
         Some(Row::killing([date(MINORITY, now)]))
     }
 
+    /// Whether all that the write ends is dead in `cart`, as for a retry. A new date would make that removal look later than it was.
+    pub fn repeats_a_removal(&self, context: &Context, cart: &Row) -> bool {
+        cart.dead()
+            .covers(&Row::killing(self.ending(context).spans()))
+    }
+
     /// The date for the whole cart, if this write needs one.
     pub(crate) fn common_date(&self, context: &Context) -> Option<Row> {
         let now = self.began?;

@@ -254,6 +254,9 @@ impl Writer {
     /// Leaves their details to the lines of `cart` that the write leaves. It must not have its dots yet.
     pub fn spare_details(&mut self, cart: &Row) {
         if let Some(context) = &self.context {
+            if self.plan.repeats_a_removal(context, cart) {
+                (self.date, self.plan.date, self.plan.began) = (None, None, None);
+            }
             self.plan.spare_details(context, cart);
             self.make_delta_without_dots();
         }

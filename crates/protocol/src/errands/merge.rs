@@ -274,9 +274,20 @@ impl Merge {
                         clearing = clearing.merge(&correction.taken);
                     }
                     let shopper = carts.shopper.filter(|it| !it.degraded);
-                    let left = expiry::dots_of_lines(&stored.merge(&clearing).hiding_moves());
+                    let after = stored.merge(&clearing);
+                    let left = expiry::dots_of_lines(&after.hiding_moves());
+                    let empties = self.terms.items.is_none() && left.without(first_lines) == left;
+                    if empties
+                        && attempt.has_claimed()
+                        && !attempt.is_degraded
+                        && moment.clocks.is_some()
+                    {
+                        let rules = door.level().rules_of_expiry();
+                        clearing =
+                            clearing.merge(&cartwheel_expiry::after_a_login(&after, now, rules));
+                    }
                     return Ok(Move {
-                        empties: self.terms.items.is_none() && left.without(first_lines) == left,
+                        empties,
                         leaves_claimed_lines: attempt.claims_any_of(&left)
                             || attempt.has_left_any_of(&left, &stored),
                         graft,

@@ -1,15 +1,35 @@
 //! A checkout removes what it has read, and records that as a [`Taking`].
 
-use cartwheel_causal::{Change, Context, Row, Timestamp};
+use std::time::Duration;
+
+use cartwheel_causal::{Change, Context, Row, Timestamp, is_claim};
 use cartwheel_expiry::{DEADLINE, Taking, is_expiry_field};
 use cartwheel_ring::Key;
 
-use crate::{Edit, Found, Write};
+use crate::{Edit, Found, Level, Write};
+
+/// How long a checkout waits for a merge out of its cart, which may have stopped for good, and how long between its reads.
+pub const MERGES_PATIENCE: Duration = Duration::from_millis(750);
+pub const PAUSE: Duration = Duration::from_millis(20);
+
+/// Whether a merge is moving lines that the request would take. If it takes them even so, they leave the other cart only later.
+pub fn meets_a_merge(found: &Found, request: &[u8; 16]) -> bool {
+    let (cart, claimed) = (&*found.decoded, found.decoded.claimed());
+    !found.degraded
+        && cart.live_spans().any(|it| claimed.has_seen_any(it))
+        && Taking::recall(cart, request).is_none()
+}
 
 /// The lines that are the request's, and the write that takes them. A retry writes again, since the first attempt may not have been saved.
 ///
 /// It is no clear. That would repeat another checkout's removal, without the record by which that one's retry gets its lines.
-pub fn removal(key: Key, found: &Found, request: &[u8; 16], own_time: Timestamp) -> (Row, Write) {
+pub fn removal(
+    key: Key,
+    found: &Found,
+    request: &[u8; 16],
+    own_time: Timestamp,
+    level: Level,
+) -> (Row, Write) {
     let (cart, clocks) = (&*found.decoded, found.moment.clocks);
     let (lines, context, records) = match Taking::recall(cart, request) {
         Some((lines, records)) => {
@@ -17,9 +37,11 @@ pub fn removal(key: Key, found: &Found, request: &[u8; 16], own_time: Timestamp)
             (lines, context, vec![records])
         }
         None => {
+            // A merge's retry needs its claim to take back what was sold.
+            let notes_sales = level >= Level::V12;
             let lines = cart.only_fields(
                 cart.fields_under(&[])
-                    .filter(|field| !is_expiry_field(field)),
+                    .filter(|field| !(is_expiry_field(field) || notes_sales && is_claim(field))),
             );
             let lines = lines.stamped_as_in(cart);
             let now = clocks.map_or(own_time, |it| it.latest);
@@ -31,10 +53,12 @@ pub fn removal(key: Key, found: &Found, request: &[u8; 16], own_time: Timestamp)
             records.extend(cart.has_line(DEADLINE).then(|| Change::Remove {
                 field: DEADLINE.into(),
             }));
-            let spent = clocks
-                .map(|it| Taking::in_the_way(cart, it.earliest))
-                .filter(|it| !it.is_empty());
-            records.extend(spent.map(|it| Change::Graft(it.into())));
+            let mut ends =
+                clocks.map_or_else(Row::default, |it| Taking::in_the_way(cart, it.earliest));
+            if notes_sales {
+                ends = ends.merge(&cart.noting_sales(&Row::killing(lines.live_spans())));
+            }
+            records.extend((!ends.is_empty()).then(|| Change::Graft(ends.into())));
             (lines, found.context(), records)
         }
     };

@@ -1,7 +1,7 @@
 //! The read that a removal makes for the sake of its lines' details, and the units that it cannot find.
 
 use cartwheel_causal::{Change, details_of};
-use cartwheel_protocol::{Edit, Read, Reply, Request, Write};
+use cartwheel_protocol::{Edit, Found, Read, Reply, Request, Write};
 use cartwheel_sim::{Cluster, Host, cart, millis, seconds};
 
 use crate::merges::{read, save};
@@ -133,22 +133,36 @@ fn a_deleted_cart_leaves_at_most_forty_bytes_with_its_date() {
     assert!((1..=40).contains(&bytes), "it has left {bytes} bytes");
 }
 
+/// The large side clears the cart, the small side adds a mug, and `then` comes on the large.
+fn add_after_a_clear(then: impl FnOnce(&mut Cluster, Host, &Found)) {
+    let (mut cluster, owners @ [a, _, c]) = priced_mug();
+    let ([d, e], seen) = (neighbours(&cluster, c), read(&mut cluster, a, "k"));
+    cluster.isolate(&[c, d, e]);
+    cluster.run_for(seconds(30));
+    save(&mut cluster, a, cart("k"), Some(&seen), Change::Clear);
+    save(&mut cluster, c, cart("k"), None, add(b"mug"));
+    then(&mut cluster, a, &seen);
+    assert!(
+        !has_price_in_the_end(&mut cluster, owners),
+        "the removed price is back"
+    );
+}
+
+#[test]
+fn the_retry_of_a_removal_gives_no_later_unit_the_old_price() {
+    add_after_a_clear(|cluster, a, seen| save(cluster, a, cart("k"), Some(seen), Change::Clear));
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
     #[should_panic = "the removed price is back"]
     fn a_unit_that_is_added_beyond_a_cut_after_a_removal_never_has_the_old_price() {
-        let (mut cluster, owners @ [a, _, c]) = priced_mug();
-        let ([d, e], seen) = (neighbours(&cluster, c), read(&mut cluster, a, "k"));
-        cluster.isolate(&[c, d, e]);
-        cluster.run_for(seconds(30));
-        save(&mut cluster, a, cart("k"), Some(&seen), Change::Clear);
-        save(&mut cluster, c, cart("k"), None, add(b"mug"));
-        save(&mut cluster, a, cart("k"), Some(&seen), Change::Clear);
-        assert!(
-            !has_price_in_the_end(&mut cluster, owners),
-            "the removed price is back"
-        );
+        add_after_a_clear(|cluster, a, _| {
+            let (field, value) = (details_of(b"hat"), "5 cents".into());
+            edit(cluster, a, vec![add(b"hat"), Change::Set { field, value }]);
+            edit(cluster, a, vec![Change::Clear]);
+        });
     }
 }

@@ -6,6 +6,7 @@ use std::task::{Context, Poll, Waker};
 
 use cartwheel_causal::{Change, Row, Terms, Timestamp};
 use cartwheel_protocol::errands::merge::{self, Inexact, Merge, Merged};
+use cartwheel_protocol::errands::take;
 use cartwheel_protocol::{
     Deadline, Edit, Evidence, Found, InTurn, Level, Read, Refusal, Reply, Request, Saved, Write,
 };
@@ -76,6 +77,7 @@ impl<Rival: FnOnce(&mut Cluster)> merge::Door for Door<'_, Rival> {
                 .into_iter()
                 .for_each(|it| it(&mut cluster)),
         }
+        cluster.node(self.host)?;
         cluster.ask_unrecorded(self.host, request)
     }
 
@@ -125,15 +127,18 @@ fn merge_beside(
     step: usize,
     rival: impl FnOnce(&mut Cluster),
 ) {
-    let merge = Merge {
+    run_beside(cluster, host, &login(terms), step, rival).expect("the merge failed");
+}
+
+fn login(terms: Terms) -> Merge {
+    Merge {
         cart: cart(ADA),
         guest: cart(GUEST),
         w: None,
         strict: true,
         idempotency_key: None,
         terms,
-    };
-    run_beside(cluster, host, &merge, step, rival).expect("the merge failed");
+    }
 }
 
 pub fn run(cluster: &mut Cluster, host: Host, merge: &Merge) -> Option<Merged> {
@@ -312,4 +317,87 @@ fn max_does_not_count_on_a_line_that_the_shopper_is_removing() {
             "step {step}: {outcome:?}"
         );
     }
+}
+
+/// Says how many mugs it got.
+fn check_out(cluster: &mut Cluster, host: Host, found: &Found) -> u64 {
+    let (lines, write) = take::removal(cart(GUEST), found, &[7; 16], Timestamp(0), Level::NEWEST);
+    let reply = cluster.ask_unrecorded(host, Request::Write(write));
+    assert!(matches!(reply, Some(Reply::Saved(_))), "{reply:?}");
+    lines.quantity(b"mug")
+}
+
+#[test]
+fn a_line_that_a_checkout_gets_out_of_turn_does_not_stay_in_the_other_cart() {
+    for (step, reads_first) in (0..STEPS).flat_map(|step| [(step, false), (step, true)]) {
+        let (mut cluster, [a, b, _]) = guest_with_mugs(Level::NEWEST);
+        let (first, mut sold) = (reads_first.then(|| read(&mut cluster, b, GUEST)), 0);
+        merge_beside(&mut cluster, a, Terms::default(), step, |cluster| {
+            let found = first.unwrap_or_else(|| read(cluster, b, GUEST));
+            sold = check_out(cluster, b, &found);
+        });
+        cluster.run_for(seconds(30));
+        assert_eq!(
+            units(&mut cluster, b"mug"),
+            [0, 4 - sold],
+            "step {step}, {reads_first}"
+        );
+    }
+}
+
+#[test]
+fn a_merges_retry_takes_back_what_a_checkout_has_got_meanwhile() {
+    for step in 0..STEPS {
+        let (mut cluster, [a, b, _]) = guest_with_mugs(Level::NEWEST);
+        let ([entry, _], login) = (neighbours(&cluster, b), login(Terms::default()));
+        run_beside(&mut cluster, entry, &login, step, |it| it.kill(entry));
+        cluster.heal();
+        let found = read(&mut cluster, a, GUEST);
+        let sold = check_out(&mut cluster, a, &found);
+        cluster.run_for(seconds(5));
+        run(&mut cluster, a, &login).unwrap();
+        assert_eq!(units(&mut cluster, b"mug"), [0, 4 - sold], "step {step}");
+    }
+}
+
+/// The merge's node hears no answer to one of its requests, and so makes no second round of it.
+#[test]
+fn an_add_beside_a_login_does_not_expire_although_the_merges_node_fails() {
+    let mut emptied = 0;
+    for (level, step) in (0..STEPS).flat_map(|it| [(Level::V11, it), (Level::V12, it)]) {
+        let (mut cluster, [a, b, _]) = guest_with_mugs(level);
+        let lifetime = Some(seconds(100));
+        begin(
+            &mut cluster,
+            a,
+            Write {
+                lifetime,
+                ..renewal(Vec::new())
+            },
+        );
+        let [entry, _] = neighbours(&cluster, b);
+        let outcome = run_beside(
+            &mut cluster,
+            entry,
+            &login(Terms::default()),
+            step,
+            |cluster| {
+                save(cluster, a, cart(GUEST), None, adding("pen", 1));
+                let others = Vec::from_iter(cluster.hosts().filter(|it| *it != entry));
+                cluster.cut(&others, &[entry]);
+            },
+        );
+        cluster.kill(entry);
+        cluster.heal();
+        if shown(&mut cluster, a, GUEST) == "1 pen" {
+            emptied += usize::from(outcome.is_none());
+            cluster.run_for(seconds(110));
+            assert_eq!(
+                shown(&mut cluster, a, GUEST),
+                "1 pen",
+                "step {step}, {level:?}"
+            );
+        }
+    }
+    assert_eq!(emptied, 2);
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cartwheel_causal::{Row, Terms, Timestamp};
 use cartwheel_protocol::errands::merge::{self, Inexact};
-use cartwheel_protocol::errands::take::removal;
+use cartwheel_protocol::errands::take::{MERGES_PATIENCE, PAUSE, meets_a_merge, removal};
 use cartwheel_protocol::{
     Deadline, Edit, Evidence, Found, InTurn, Level, Read, Refusal, Reply, Request, Saved, Time,
     Write,
@@ -122,9 +122,19 @@ impl Door {
             ..Read::of(cart.clone())
         };
         let mut found = self.read(read.clone()).await?;
+        let until = self.clocks.get().0 + MERGES_PATIENCE;
+        while meets_a_merge(&found, request) && self.clocks.get().0 < until {
+            self.link.sleep(PAUSE).await;
+            found = self.read(read.clone()).await?;
+        }
         for times_overtaken in (0..).map_while(InTurn::insisting) {
-            let (lines, mut write) =
-                removal(cart.clone(), &found, request, merge::Door::timestamp(self));
+            let (lines, mut write) = removal(
+                cart.clone(),
+                &found,
+                request,
+                merge::Door::timestamp(self),
+                self.shape.level,
+            );
             write.turn = found.basis.map(|basis| InTurn {
                 job,
                 times_overtaken,
