@@ -29,7 +29,7 @@ use crate::graft::images_among;
 use crate::labels::Kind;
 use crate::moves::{Move, Moves, Notes, among, meet, stubs};
 use crate::row::{DEAD, Run};
-use crate::{Actor, Assignment, Dot, Row, Span, Terms, Timestamp, is_item, item_detailed_by};
+use crate::{Actor, Assignment, Dot, Line, Row, Span, Terms, Timestamp, is_item, item_detailed_by};
 
 /// The reserved field whose values are the claims.
 pub(crate) const CLAIMS: &[u8] = &[0xFD];
@@ -63,6 +63,8 @@ pub struct Attempt {
     pub has_missed_an_owner: bool,
     /// And this if every node saves the [dates](crate::Plan::dates) of removals.
     pub are_removals_dated: bool,
+    /// And this while it has time to claim anew for what the guest has added meanwhile.
+    pub takes_latecomers: bool,
     pub terms: Terms,
 }
 
@@ -166,6 +168,7 @@ impl Attempt {
             is_degraded: false,
             has_missed_an_owner: false,
             are_removals_dated: false,
+            takes_latecomers: false,
             terms: Terms::default(),
         }
     }
@@ -286,7 +289,13 @@ impl Attempt {
         // Another attempt may have claimed a twin that has turned up since.
         let lines = within(wanted, &wanted.and_twins(&held.claim.dots));
         let stands = ours.iter().any(|it| it.dot == held.dot);
-        (stands && self.claim_on(&lines) == held.claim).then_some(lines)
+        // A plain field is copied whole, so no part of it can stay behind.
+        let must_come = |it: Line| {
+            self.takes_latecomers
+                || (self.terms.plain.contains(it.field) && lines.has_line(it.field))
+        };
+        let is_whole = !wanted.without(&lines).lines().any(must_come);
+        (stands && is_whole && self.claim_on(&lines) == held.claim).then_some(lines)
     }
 
     fn claim_on(&self, lines: &Row) -> Claim {

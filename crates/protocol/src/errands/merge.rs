@@ -14,7 +14,9 @@ use crate::expiry;
 use crate::{Edit, Evidence, Found, Level, Read, Refusal, Reply, Request, Saved, Source, Write};
 
 /// An attempt claims anew when its lines have changed under it, but only so often.
-const MOST_READS: usize = 9;
+const MOST_READS: usize = 13;
+/// At so many of them it also does so for new writes, and thus moves all that its turn finds. Later ones stay with the guest.
+const READS_FOR_LATECOMERS: usize = 5;
 /// A degraded read may have missed a checkout, so it holds the shopper's cart only to so many times the limit.
 /// A cart has as much room again for what checkouts have taken.
 const DEGRADED_LEEWAY: usize = 4;
@@ -197,7 +199,8 @@ impl Merge {
         let mut claims = Row::default();
         let [to_guest, to_cart] = [&self.guest, &self.cart].map(|it| door.own_writes_so_far(it));
         let (mut first_lines, mut chosen) = (None, Row::default());
-        for _ in 0..MOST_READS {
+        for reads in 0..MOST_READS {
+            attempt.takes_latecomers = reads < READS_FOR_LATECOMERS;
             let carts = self.read(door, holds, attempt.has_claimed()).await?;
             let guest = &*carts.guest.decoded;
             let first_lines = first_lines.get_or_insert_with(|| expiry::dots_of_lines(guest));
@@ -276,7 +279,8 @@ impl Merge {
                     let shopper = carts.shopper.filter(|it| !it.degraded);
                     let after = stored.merge(&clearing);
                     let left = expiry::dots_of_lines(&after.hiding_moves());
-                    let empties = self.terms.items.is_none() && left.without(first_lines) == left;
+                    let empties = left.is_empty()
+                        || (self.terms.items.is_none() && left.without(first_lines) == left);
                     if empties
                         && attempt.has_claimed()
                         && !attempt.is_degraded

@@ -235,6 +235,49 @@ fn an_add_beside_a_login_does_not_expire_with_the_guests_emptied_cart() {
 }
 
 #[test]
+fn an_add_beside_the_move_of_a_carts_only_line_does_not_expire() {
+    for_each_race(|cluster, [merger, adder], step| {
+        let items = Some([b"mug"[..].into()].into());
+        merge_beside(
+            cluster,
+            merger,
+            Terms {
+                items,
+                ..Terms::default()
+            },
+            step,
+            |cluster| {
+                begin(cluster, adder, in_turn(GUEST, vec![adding("mug", 1)]));
+            },
+        );
+        cluster.run_for(seconds(15));
+        let mugs: u64 = units(cluster, b"mug").iter().sum();
+        assert_eq!(mugs, 5, "step {step}, through {adder}");
+    });
+}
+
+/// Its client may have relied on the guest's deadline, as `EXPIRE NX` does.
+#[test]
+fn an_add_that_has_its_turn_before_a_merge_moves_with_the_rest() {
+    for (step, is_plain) in (0..STEPS).flat_map(|step| [(step, false), (step, true)]) {
+        let (mut cluster, [a, ..]) = guest_with_mugs(Level::NEWEST);
+        let (mut terms, mut was_first) = (Terms::default(), false);
+        terms.plain.extend(is_plain.then(|| b"mug"[..].into()));
+        merge_beside(&mut cluster, a, terms, step, |cluster| {
+            begin(cluster, a, in_turn(GUEST, vec![adding("mug", 1)]));
+            was_first = read(cluster, a, GUEST).decoded.quantity(b"mug") == 5;
+        });
+        cluster.run_for(seconds(15));
+        let expected = if was_first { [0, 5] } else { [1, 4] };
+        assert_eq!(
+            units(&mut cluster, b"mug"),
+            expected,
+            "step {step}, {is_plain}"
+        );
+    }
+}
+
+#[test]
 fn an_add_beside_a_login_keeps_a_deadline_of_its_own() {
     for_each_race(|cluster, [merger, adder], step| {
         merge_beside(cluster, merger, Terms::default(), step, |cluster| {
