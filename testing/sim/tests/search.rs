@@ -282,26 +282,3 @@ fn a_seed_always_gives_the_same_run() {
     assert_eq!(first, second);
     assert_ne!(first[0], first[1]);
 }
-
-mod known_issues {
-    use super::*;
-
-    /// Each shows in over one run of a hundred.
-    fn assert_no_household_meets(issue: KnownIssue) {
-        let is_met = |report: &Report| report.known_issues.contains_key(&issue);
-        let report = search(FIRST_MERGE_SEED..FIRST_MERGE_SEED + 1500, 1, is_met);
-        assert!(!is_met(&report), "{issue}");
-    }
-
-    #[test]
-    #[should_panic = "a checkout gets lines that a merge is moving"]
-    fn a_checkout_gets_no_line_that_a_merge_is_moving() {
-        assert_no_household_meets(KnownIssue::CheckoutGetsMovingLines);
-    }
-
-    #[test]
-    #[should_panic = "double a line that only one takes for plain"]
-    fn merges_on_other_terms_move_a_line_once() {
-        assert_no_household_meets(KnownIssue::MergesOnOtherTermsDoubleALine);
-    }
-}

@@ -133,3 +133,20 @@ fn a_line_that_stayed_with_the_guest_moves_if_another_merge_has_counted_on_it() 
         assert_eq!(in_the_end(&mut cluster), ["", "3 mug"], "{source}");
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "bought mugs are back"]
+    fn the_next_login_brings_back_nothing_that_was_merged_on_the_small_side() {
+        let (mut cluster, [a, _, c]) = carts(2);
+        let [d, e] = neighbours(&cluster, c);
+        cluster.isolate(&[c, d, e]);
+        merge(&mut cluster, c, [GUEST, ADA], max());
+        in_the_end(&mut cluster);
+        check_out(&mut cluster, a, None);
+        merge(&mut cluster, a, [GUEST, ADA], max());
+        assert_eq!(shown(&mut cluster, a, ADA), "", "bought mugs are back");
+    }
+}

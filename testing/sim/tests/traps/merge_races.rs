@@ -404,8 +404,7 @@ fn a_merges_retry_takes_back_what_a_checkout_has_got_meanwhile() {
 }
 
 /// The merge's node hears no answer to one of its requests, and so makes no second round of it.
-#[test]
-fn an_add_beside_a_login_does_not_expire_although_the_merges_node_fails() {
+fn add_beside_a_login_whose_node_fails(is_renewed_first: bool) {
     let mut emptied = 0;
     for (level, step) in (0..STEPS).flat_map(|it| [(Level::V11, it), (Level::V12, it)]) {
         let (mut cluster, [a, b, _]) = guest_with_mugs(level);
@@ -425,6 +424,14 @@ fn an_add_beside_a_login_does_not_expire_although_the_merges_node_fails() {
             &login(Terms::default()),
             step,
             |cluster| {
+                if is_renewed_first {
+                    let renewal = Write {
+                        lifetime,
+                        takes_turn: false,
+                        ..renewal(Vec::new())
+                    };
+                    cluster.ask_unrecorded(a, Request::Write(renewal));
+                }
                 save(cluster, a, cart(GUEST), None, adding("pen", 1));
                 let others = Vec::from_iter(cluster.hosts().filter(|it| *it != entry));
                 cluster.cut(&others, &[entry]);
@@ -438,9 +445,56 @@ fn an_add_beside_a_login_does_not_expire_although_the_merges_node_fails() {
             assert_eq!(
                 shown(&mut cluster, a, GUEST),
                 "1 pen",
-                "step {step}, {level:?}"
+                "the pen has expired, at step {step} of {level:?}"
             );
         }
     }
     assert_eq!(emptied, 2);
+}
+
+#[test]
+fn an_add_beside_a_login_does_not_expire_although_the_merges_node_fails() {
+    add_beside_a_login_whose_node_fails(false);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "the pen has expired"]
+    fn an_add_beside_a_login_whose_node_fails_does_not_expire_with_a_renewal() {
+        add_beside_a_login_whose_node_fails(true);
+    }
+
+    #[test]
+    #[should_panic = "the mugs are in both carts"]
+    fn merges_on_other_terms_move_a_line_once() {
+        for step in 0..STEPS {
+            let (mut cluster, [_, b, _]) = guest_with_mugs(Level::NEWEST);
+            let [entry, other] = neighbours(&cluster, b);
+            let [mut first, mut second] = [(); 2].map(|()| login(Terms::default()));
+            first.terms.plain.insert(b"mug"[..].into());
+            (second.terms.takes_larger, second.strict) = (true, false);
+            run_beside(&mut cluster, entry, &first, step, |it| it.kill(entry));
+            let far = Vec::from_iter(cluster.hosts().filter(|it| cluster.dc(*it) == 2));
+            cluster.isolate(&far);
+            run(&mut cluster, other, &second).unwrap();
+            let mugs: u64 = units(&mut cluster, b"mug").iter().sum();
+            assert!(mugs <= 4, "the mugs are in both carts");
+        }
+    }
+
+    #[test]
+    #[should_panic = "sold mugs show in the other cart"]
+    fn a_checkout_gets_no_line_that_a_merge_is_moving() {
+        let (mut cluster, [a, b, _]) = guest_with_mugs(Level::NEWEST);
+        let found = read(&mut cluster, b, GUEST);
+        run(&mut cluster, a, &login(Terms::default())).unwrap();
+        let sold = check_out(&mut cluster, b, &found);
+        assert_eq!(
+            units(&mut cluster, b"mug"),
+            [0, 4 - sold],
+            "sold mugs show in the other cart"
+        );
+    }
 }
