@@ -298,7 +298,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A gap in the change log let an old disk vote](bug-gap-in-the-change-log.md) (fixed): a dropped range now takes the batch's own entries.
 - [An owner showed both attempts after fetching from a stand-in](bug-backfill-without-receipts.md) (fixed): no row travels without its receipts.
 - [A retry brought back an item that a read had shown among many](bug-many-attempts-shown-from-memory.md) (fixed): such a read waits for the disk.
-- [With an owner down, a login leaves lines with the guest](bug-login-leaves-lines-with-the-guest.md) (open): its answer now says `degraded`.
+- [With an owner down, a login leaves lines with the guest](bug-login-leaves-lines-with-the-guest.md) (fixed, but for splits): the next login drops those that the shopper has had.
 - [A merge's retry took the next guest's line](bug-merge-retry-takes-a-later-line.md) (open): to give it back did more harm.
 - [A chain of merges kept a removed line](bug-second-merge-outruns-a-correction.md) (narrowed): a move from a split now stays open for 20 s longer.
 - [A line that was saved for later missed its removal](bug-saved-for-later-keeps-a-removed-line.md) (fixed): a move of some items no longer takes that for an emptying.
@@ -357,6 +357,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A line that was saved for later and moved back expired](bug-line-moved-back-expires.md) (fixed): the deadline of the emptied cart was only idle.
 - [An add expired with a guest's cart that a login had emptied](bug-add-expires-after-a-login.md) (fixed): a merge left the deadline live.
 - [An add beside a login expired, and a checkout beside one sold a line twice](bug-requests-race-with-a-merge.md) (partly fixed): a merge took no turn.
+- [A checkout got lines that a merge was moving](bug-checkout-gets-moving-lines.md) (mostly fixed): it waits, or the sale is followed.
+- [Edits during a merge were miscounted, or got the wrong deadline](bug-edits-during-a-merge.md) (fixed): it moved only what its first read had shown.
 - [Lines expired from a cart that showed no deadline](bug-deadline-that-no-read-shows.md) (fixed): reads went by the latest birth.
 - [A checkout in a split undid a renewal](bug-degraded-read-spares-a-void-deadline.md) (fixed): old drops could not be told from new.
 - [A retried add outlived its cart](bug-late-attempt-outlives-its-cart.md) (one cause fixed): a stalled attempt amended its stamp.

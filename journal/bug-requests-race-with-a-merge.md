@@ -37,10 +37,15 @@ These were weighed on paper.
 
 Two round trips within the data center. Other writes to the two carts wait for about one round between data centers, or for 0.45 s if the merge's node dies. A merge waits up to 0.7 s a try for a home that has just died, and goes on without turns after four tries.
 
+## A node that dies as it empties the cart
+
+The review is a second round. If the merge's node died before it, an add that had raced with the merge stayed under the deadline. Reading the code found that.
+The clearing now ends the deadlines of its last read itself (`after_a_login`, and the test `an_add_beside_a_login_does_not_expire_although_the_merges_node_fails`).
+A renewal after that read is still left to the review, since no earlier write can name it (`an_add_beside_a_login_whose_node_fails_does_not_expire_with_a_renewal`, expected to fail).
+
 ## What is left
 
-A checkout in another data center, or after a merge has stopped halfway, can still get a line that moves. Degraded merges on different terms can leave a line in both carts, in 1 run of 500.
-If a merge's node dies between the two rounds of its clearing, an add that raced with it stays under the deadline.
+A checkout in another data center, or after a merge has stopped halfway, has [its own entry](bug-checkout-gets-moving-lines.md). Degraded merges on different terms can leave a line in both carts, in 1 run of 500.
 
 ## Tests
 

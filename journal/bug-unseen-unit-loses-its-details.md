@@ -34,7 +34,9 @@ The date takes 8 bytes for good. A read can show the unit without its details un
 
 Independent testing by a model found that the fix can rescue too much, in 4 of 4 carts each. A cart has only its latest date, so a retried or further removal makes a later unit look earlier. And a dead dot does not say that its details had been replaced first.
 Either way the unit gets the details that its side showed when it was added (`a_unit_that_is_added_beyond_a_cut_after_a_removal_never_has_the_old_price`, expected to fail).
-We tried no cure, and kept the fix, since to lose saved details is the worse.
+
+The retry is cured. A removal of details reads the cart anyway, and saves no date if all that it ends is dead already (`the_retry_of_a_removal_gives_no_later_unit_the_old_price`).
+The rest needs a date for each removed dot, kept for good. We kept the fix, since the old bug was the worse: it lost saved details in any race, with no fault. This one needs a split, and gives a unit the details that its shopper was shown.
 
 ## Tests
 
