@@ -152,7 +152,7 @@ pub fn run_beside(
     step: usize,
     rival: impl FnOnce(&mut Cluster),
 ) -> Option<Merged> {
-    let random = (cluster.now().as_micros() as u64) << 24;
+    let random = cluster.now().as_micros() << 24;
     let door = Door {
         cluster: cluster.into(),
         host,
