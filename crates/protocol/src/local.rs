@@ -401,8 +401,7 @@ impl Local {
         if !news.is_empty() && self.store.is_open() {
             let lost_votes =
                 (self.partitions).follow(&self.view, self.dc, self.me, &mut self.store);
-            // Under other terms a write need not count on the same seats.
-            if ring_before.datacenters() != self.view.datacenters()
+            if !self.view.datacenters().may_have_caretakers(self.dc)
                 || !self.view.is_present(self.me)
             {
                 self.partitions.caretaking = Default::default();

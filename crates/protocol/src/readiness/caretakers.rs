@@ -4,6 +4,9 @@
 //! caretaker's data center begins to vote before it has **relieved** it. So the caretaker has every full write that
 //! its seat has counted toward. Reads find the short ones on their holders.
 //!
+//! That holds under any quorums, so the role outlasts a change of data centers, except [in the one that comes or
+//! goes](cartwheel_ring::Datacenters::may_have_caretakers). Fewer owners may lack the earlier writes only once all that stay vote.
+//!
 //! One that gets the partition back is its own successor, and stays a caretaker until it votes.
 //!
 //! The role is in memory, like the vote that it comes from.

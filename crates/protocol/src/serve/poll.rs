@@ -145,9 +145,13 @@ impl Poll {
         r.unwrap_or(self.usual_r) + usize::from(self.owners.extra.votes)
     }
 
-    /// Whether the only owner that counts toward N has voted. It needs nobody's word, just as before it had spares.
+    /// Whether the only owner that counts toward N has voted, or its caretaker. It needs nobody's word, just as before it had spares.
     pub fn has_sole_owners_vote(&self, turn: &Turn) -> bool {
-        turn.view.replicas() == 1 && self.voters().any(|it| !turn.view.is_spare(it))
+        turn.view.replicas() == 1
+            && self
+                .voters()
+                .chain(self.caretakers(turn))
+                .any(|it| !turn.view.is_spare(it))
     }
 
     pub fn waiter(&self) -> Waiter {
@@ -199,7 +203,11 @@ impl Poll {
             // One that has been removed is relieved by nobody.
             Some(Tenure::Caretaker(fellows)) if turn.view.is_present(voice.node) => {
                 let mut successors = fellows.successors(&self.owners);
-                successors.clone().next().is_some() && successors.all(has_no_vote)
+                // It may not have heard of an order.
+                let dc = turn.view.dc_of(voice.node);
+                turn.view.datacenters().may_have_caretakers(dc)
+                    && successors.clone().next().is_some()
+                    && successors.all(has_no_vote)
             }
             _ => false,
         };

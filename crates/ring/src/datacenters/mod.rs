@@ -151,6 +151,16 @@ impl Datacenters {
         (0..self.roles.len()).filter(|it| self.role(*it) == Role::Counted)
     }
 
+    /// Whether a previous owner there may count toward reads. A spare counts toward writes before it votes, so its predecessor
+    /// may lack full writes. Throughout a change, some members may take the data center for a spare.
+    ///
+    /// That does no harm if every read hears the only other seat, which has every full write.
+    pub fn may_have_caretakers(&self, dc: usize) -> bool {
+        let is_changing = self.change().is_some_and(|it| it.dc == self.names[dc]);
+        let hears_both = (self.terms.seats, self.terms.votes()) == (2, 2);
+        self.role(dc) != Role::Idle && (!is_changing || hears_both)
+    }
+
     /// Those that an operator is shown: all but the retired ones that have no nodes left.
     pub fn in_use(&self, members: &Members) -> Vec<String> {
         let is_in_use = |name: &&String| {

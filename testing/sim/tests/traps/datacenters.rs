@@ -1,10 +1,10 @@
 //! Data centers are added and retired while the cluster serves, and no read misses a write.
 
-use cartwheel_checker::{Outcome, Read, Request, Write};
+use cartwheel_checker::{Change, Outcome, Read, Request, Write};
 use cartwheel_protocol::{Kind, Reads, WrongChange, quorums};
 use cartwheel_ring::Verb::{Add, Retire};
-use cartwheel_ring::{Step, Verb};
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
+use cartwheel_ring::{Key, Step, Verb};
+use cartwheel_sim::{Cluster, Host, Item, Shape, add, cart, millis, remove, seconds};
 use fastrand::Rng;
 
 /// It takes the orders, and is in the one data center that always stays.
@@ -587,4 +587,149 @@ mod known_issues {
         cluster.lose_founding_notes();
         write_alone(&mut cluster);
     }
+}
+
+fn of_many_partitions(datacenters: usize) -> Cluster {
+    let shape = Shape {
+        partitions: 64,
+        ..Shape::default()
+    };
+    let mut cluster = founded(datacenters.min(3), shape, 0);
+    for dc in 3..datacenters {
+        open(&mut cluster, dc);
+        run_to(&mut cluster, Step::Done);
+        cluster.settle();
+    }
+    cluster
+}
+
+fn save(cluster: &mut Cluster, host: Host, key: &Key, write: Write) -> String {
+    let w = cluster.terms_at(host).w as u8;
+    let write = cluster.save(host, key, Write { w, ..write });
+    cluster.says(write)
+}
+
+fn shows_strictly(cluster: &mut Cluster, host: Host, key: &Key) -> String {
+    let read = Read {
+        r: cluster.terms_at(host).r as u8,
+        strict: true,
+        ..Read::default()
+    };
+    let read = cluster.read_with(host, key, read);
+    cluster.says(read)
+}
+
+/// The read finds a request on one owner alone, and only one other is there to share it with.
+#[test]
+fn two_of_four_owners_read_a_cart_that_a_fallback_holds_too() {
+    let (mut cluster, key) = (of_many_partitions(4), cart("ada"));
+    let owners = cluster.owners(&key);
+    let home = owners[0];
+    // Reads ask the fallback of this write, since its backer stops.
+    cluster.kill(owners[3]);
+    cluster.isolate(&[owners[1]]);
+    cluster.run_for(seconds(10));
+    save(&mut cluster, owners[2], &key, add("mug", 1));
+    cluster.kill(owners[2]);
+    cluster.mend_all();
+    cluster.run_for(seconds(10));
+    let mut swap = remove(cluster.read(home, &key), "mug");
+    swap.changes.push(Change::Add("pen".into(), 1));
+    cluster.store_only_on_coordinator(home, &key, Write { w: 3, ..swap });
+    cluster.hold_if_any(move |it| it.from == home && it.may_bring_rows());
+    cluster.mend_all();
+    assert_eq!(shows_strictly(&mut cluster, home, &key), "1 pen");
+    assert!(
+        cluster
+            .stored(owners[1], &key)
+            .covers(&cluster.stored(home, &key))
+    );
+    cluster.finish();
+}
+
+fn stock(cluster: &mut Cluster) -> Vec<Key> {
+    let keys = Vec::from_iter((0..60).map(|number| cart(&number.to_string())));
+    for key in &keys {
+        save(cluster, A, key, add("mug", 1));
+    }
+    keys
+}
+
+/// The moves to `slow` do not end, and only those and what `also` picks are held.
+fn hold_moves(cluster: &mut Cluster, slow: &[Host], also: impl Fn(&Item) -> bool + 'static) {
+    let slow = slow.to_vec();
+    cluster.hold_if_any(move |it| slow.contains(&it.from) && it.is(Kind::Compare) || also(it));
+}
+
+/// No step is taken either.
+fn stand_still(cluster: &mut Cluster, slow: &[Host]) {
+    hold_moves(cluster, slow, |it| it.is(Kind::Ready));
+    cluster.run_for(seconds(10));
+}
+
+/// A node joins each data center, and then the change is taken as far as `last`.
+fn change_during_moves(datacenters: usize, verb: Verb, last: Step) {
+    let mut cluster = of_many_partitions(datacenters);
+    let keys = stock(&mut cluster);
+    let joiners = Vec::from_iter((0..datacenters).map(|dc| cluster.join_with_care(dc)));
+    stand_still(&mut cluster, &joiners);
+    match verb {
+        Add => open(&mut cluster, datacenters),
+        Retire => (cluster.change_datacenters(verb, datacenters - 1, A)).unwrap(),
+    }
+    for (mugs, step) in (1..).zip(Step::ALL).filter(|(_, it)| *it <= last) {
+        hold_moves(&mut cluster, &joiners, |_| false);
+        run_to(&mut cluster, step);
+        stand_still(&mut cluster, &joiners);
+        assert_eq!(cluster.step_at(A), step);
+        for key in &keys {
+            let shown = shows_strictly(&mut cluster, A, key);
+            assert_eq!(shown, format!("{mugs} mug"), "{datacenters}: {step:?}");
+            save(&mut cluster, A, key, add("mug", 1));
+        }
+    }
+    let votes = |it: &Host| cluster.node(*it).unwrap().voting_partitions().count();
+    assert_eq!(joiners.iter().map(votes).sum::<usize>(), 0);
+    cluster.finish();
+}
+
+#[test]
+fn adding_a_data_center_during_moves_stops_no_reads() {
+    (1..=3)
+        .rev()
+        .for_each(|it| change_during_moves(it, Add, Step::First));
+}
+
+/// From three or two, the last step waits for the moves, since a caretaker syncs with nobody.
+#[test]
+fn retiring_a_data_center_during_moves_stops_no_reads() {
+    change_during_moves(4, Retire, Step::Done);
+    change_during_moves(3, Retire, Step::Second);
+    change_during_moves(2, Retire, Step::Second);
+}
+
+/// The write is full on two voters and a spare that has yet to vote. The spare's predecessor and the third voter lack it.
+#[test]
+fn the_previous_owner_of_a_spare_seat_makes_no_quorum() {
+    let mut cluster = of_many_partitions(3);
+    let keys = stock(&mut cluster);
+    open(&mut cluster, 3);
+    run_to(&mut cluster, Step::First);
+    stand_still(&mut cluster, &[]);
+    cluster.run_for(seconds(20));
+    let joiner = cluster.join_with_care(3);
+    stand_still(&mut cluster, &[joiner]);
+    let moves = |it: &&Key| cluster.owners_at(A, it).contains(&joiner);
+    let key = keys.iter().find(moves).unwrap();
+    let [a, b, c, _] = cluster.owners_at(A, key)[..] else {
+        unreachable!()
+    };
+    hold_moves(&mut cluster, &[joiner], move |it| {
+        it.is(Kind::Ready) || it.to == c && (it.carries_write() || it.perhaps().carries_rows())
+    });
+    assert_eq!(save(&mut cluster, a, key, add("pen", 1)), "saved");
+    [a, b].into_iter().for_each(|it| cluster.kill(it));
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.shows(c, key), "1 mug (degraded)");
+    cluster.finish();
 }

@@ -437,10 +437,12 @@ impl Reading {
                 && (!is_in_part || it.row.covers(merged) || settled.is_some_and(has_the_rest))
         };
         let holders = SmallVec::<[_; 3]>::from_iter(voters().filter(has_it_all).map(|it| it.node));
+        // The copy of a fallback or a newcomer is no sign that a further voter is there.
         let wanted = (turn.settings.w.min(shown.len()))
+            .min(self.poll.votes(turn).max(2))
             .max(2 * usize::from(shares_receipts))
             .min(self.poll.owners.len());
-        if settled.is_some() && holders.len() >= wanted {
+        if !shares_receipts && holders.len() >= wanted {
             return None;
         }
         let sharing = |row: Row, receipts: &Dots| {
