@@ -398,6 +398,9 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Adding nodes never relieved full disks](bug-full-disks-stop-a-join.md) (fixed).
 - [An owner behind a very slow link kept a cluster from settling](bug-slow-owner-makes-endless-pairs.md) (fixed).
 - [Joins or leaves in two data centers stopped reads](bug-overlapping-moves-stop-reads.md) (fixed).
+- [Adding or retiring a data center during moves stopped reads](bug-datacenter-order-ends-caretakers.md) (fixed).
+- [The caretaker of a spare seat made a stale quorum](bug-spares-caretaker-reads-stale.md) (fixed).
+- [With four owners, a read that heard more was refused](bug-four-owners-refuse-reads.md) (fixed).
 - [Moves in two data centers stopped scans, and any move held up exports](bug-moves-stop-scans.md) (fixed, but for imports, and exports with a member away).
 - [Joins, leaves and restarts in quick succession refused reads](bug-routine-changes-refuse-reads.md) (fixed, with one copy in each data center).
 - [`can-stop` said yes although the owners that stayed could not reach each other](bug-can-stop-ignores-links.md) (fixed).

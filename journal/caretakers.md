@@ -43,6 +43,7 @@ Independent testing by a model, of this change, found three bugs in its first ve
 ## What is left
 
 - A caretaker that restarts is one no more. `can-stop` counts caretakers, so it says no if reads need that one.
+- A data center that comes or goes [has none](bug-spares-caretaker-reads-stale.md).
 - [Imports, and some exports](bug-moves-stop-scans.md), wait for moves.
 
 ## Tests that changed
