@@ -4,7 +4,7 @@
 //! out. An import would not replace it, and it would come back later. So unless nothing lies on a fallback, the members
 //! are told to bring all that they have to its owners. A saved write is on W members, so fewer than W may be away.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -15,6 +15,11 @@ use crate::client::Client;
 /// The wait fails when it has made no progress for this long.
 const PATIENCE: Duration = Duration::from_secs(20);
 const PAUSE: Duration = Duration::from_millis(100);
+/// A member takes the moment to be later by as long as a question took to reach it, so to a slow question its round can seem to be
+/// from before the moment. It begins no other while that round follows a move. So the first question comes this long after the moment.
+const HEAD_START: Duration = Duration::from_millis(500);
+/// A move may begin or a disk fill during the wait, so those are looked for again after so many questions.
+const QUESTIONS_PER_LOOK: usize = 10;
 const REASONS_SHOWN: usize = 10;
 
 /// Has the members bring all that they had at that moment to its owners, and says how far they have got.
@@ -34,23 +39,73 @@ pub enum Writes {
 
 /// `settle` is given the moment at which the wait began.
 pub fn wait_until_settled(
-    overview: &Overview,
+    look: impl Fn() -> Result<Overview>,
     writes: Writes,
     settle: impl Fn(Instant) -> Result<Outcomes<Settling>>,
 ) -> Result<()> {
-    if overview.nodes().all(|node| hides_nothing(node, overview)) {
+    let overview = look()?;
+    if can_be_read(&overview) && overview.nodes().all(|node| hides_nothing(node, &overview)) {
         return Ok(());
     }
     // Those that are away may come back at any time, and must not then make a read's quorum by themselves.
     let most_away = overview.shape.w.min(overview.shape.r) - 1;
-    let (began, newcomers) = (Instant::now(), needless_newcomers(overview, writes));
+    let laggards = |overview: &Overview| {
+        let is_full = |node: &&Node| node.vitals.as_ref().is_some_and(|it| it.disk_is_full);
+        Laggards {
+            newcomers: needless_newcomers(overview, writes)
+                .into_iter()
+                .cloned()
+                .collect(),
+            full: overview
+                .nodes()
+                .filter(is_full)
+                .map(|it| it.name.clone())
+                .collect(),
+        }
+    };
+    wait_for_rounds(
+        most_away,
+        laggards(&overview),
+        || Ok(laggards(&look()?)),
+        settle,
+    )
+}
+
+/// Members that answer, but whose rounds will not end soon.
+#[derive(Default)]
+struct Laggards {
+    newcomers: BTreeSet<String>,
+    full: BTreeSet<String>,
+}
+
+fn wait_for_rounds(
+    most_away: usize,
+    Laggards {
+        mut newcomers,
+        mut full,
+    }: Laggards,
+    look_again: impl Fn() -> Result<Laggards>,
+    settle: impl Fn(Instant) -> Result<Outcomes<Settling>>,
+) -> Result<()> {
+    let (began, mut questions) = (Instant::now(), 0);
     let (mut work_left, mut last_progress, mut has_said) = (HashMap::new(), began, false);
+    std::thread::sleep(HEAD_START);
     loop {
+        questions += 1;
+        if questions % QUESTIONS_PER_LOOK == 0 {
+            let laggards = look_again()?;
+            newcomers.extend(laggards.newcomers);
+            full = laggards.full;
+        }
         let mut members = settle(began)?;
-        excuse(&mut members, &newcomers);
-        let reasons = obstacles(&members, most_away);
+        excuse(&mut members, &Vec::from_iter(&newcomers));
+        let is_without_the_full = do_without(&mut members, &full, most_away);
+        let mut reasons = obstacles(&members, most_away);
         if reasons.is_empty() {
             return Ok(());
+        }
+        if !is_without_the_full {
+            reasons.splice(..0, full.iter().map(|it| format!("{it} has a full disk")));
         }
         for Outcome { node, outcome } in members.nodes {
             let Some(awaited) = outcome.awaited else {
@@ -72,6 +127,13 @@ pub fn wait_until_settled(
         }
         std::thread::sleep(PAUSE);
     }
+}
+
+/// Whether the members that are away leave strict reads their quorum, even if each owns everything.
+fn can_be_read(overview: &Overview) -> bool {
+    let is_away = |node: &&Node| node.vitals.as_ref().is_none_or(|it| !it.disk_works);
+    overview.nodes().filter(is_away).count()
+        <= overview.shape.replicas.saturating_sub(overview.shape.r)
 }
 
 fn hides_nothing(node: &Node, overview: &Overview) -> bool {
@@ -109,6 +171,22 @@ fn excuse(members: &mut Outcomes<Settling>, excused: &[&String]) {
             awaited.retain(|peer, _| is_needed(peer) && !excused.contains(&&*node));
         }
     }
+}
+
+/// Counts these members as away, unless too many would then be. Says whether it has.
+fn do_without(
+    members: &mut Outcomes<Settling>,
+    names: &BTreeSet<String>,
+    most_away: usize,
+) -> bool {
+    let is_away =
+        |it: &&mut Outcome<Settling>| it.outcome.awaited.is_none() || names.contains(&it.node);
+    let away = Vec::from_iter(members.nodes.iter_mut().filter(is_away));
+    let are_few = away.len() + members.unreachable.len() <= most_away;
+    if are_few {
+        away.into_iter().for_each(|it| it.outcome.awaited = None);
+    }
+    are_few
 }
 
 /// Why some saved write may still be out of sight.
@@ -153,6 +231,62 @@ mod tests {
     fn an_export_waits_for_a_new_owners_rows_though_not_for_its_move() {
         assert_eq!(obstacles_of("old", &["new"]), ["old is waiting for new"]);
         assert!(obstacles_of("old", &[]).is_empty());
+    }
+
+    fn old_awaits(awaited: serde_json::Value) -> Result<Outcomes<Settling>> {
+        let nodes = json!([{"node": "old", "outcome": {"awaited": awaited, "unheard": []}}]);
+        Ok(serde_json::from_value(
+            json!({"nodes": nodes, "unreachable": []}),
+        )?)
+    }
+
+    #[test]
+    fn a_round_counts_although_later_questions_take_longer_than_the_first() {
+        let (round_began, none) = (std::cell::OnceCell::new(), || Ok(Laggards::default()));
+        let settle = |moment: Instant| {
+            let after_the_moment = *round_began.get_or_init(|| moment.elapsed());
+            match after_the_moment < Duration::from_millis(400) {
+                true => old_awaits(json!({"other": 1})),
+                false => old_awaits(json!({})),
+            }
+        };
+        wait_for_rounds(1, Laggards::default(), none, settle).unwrap();
+    }
+
+    #[test]
+    fn an_export_does_not_wait_for_a_move_that_begins_just_after_it() {
+        let later = || {
+            Ok(Laggards {
+                newcomers: ["new".into()].into(),
+                ..Laggards::default()
+            })
+        };
+        wait_for_rounds(1, Laggards::default(), later, |_| {
+            old_awaits(json!({"new": 9}))
+        })
+        .unwrap();
+    }
+
+    #[test]
+    fn a_transfer_does_without_a_full_member_only_if_it_could_without_a_dead_one() {
+        let wait = |unreachable: &[&str]| {
+            let look = || {
+                Ok(Laggards {
+                    full: ["full".into()].into(),
+                    ..Laggards::default()
+                })
+            };
+            let members = json!({"unreachable": unreachable, "nodes": [
+                {"node": "full", "outcome": {"awaited": {"sound": 1}}},
+                {"node": "sound", "outcome": {"awaited": {"full": 1}}},
+            ]});
+            wait_for_rounds(1, look()?, look, |_| {
+                Ok(serde_json::from_value(members.clone())?)
+            })
+        };
+        wait(&[]).unwrap();
+        let complaint = wait(&["dead"]).unwrap_err().to_string();
+        assert!(complaint.contains("full has a full disk"), "{complaint}");
     }
 
     mod known_issues {

@@ -41,6 +41,16 @@ fn an_export_does_not_wait_for_moves_in_two_data_centers() -> Result<()> {
 }
 
 #[test]
+fn an_export_names_two_dead_members_of_three() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    cluster.kill_all(&["central-1", "west-1"])?;
+    let complaint = run(&cluster, &["export", "out"]).unwrap_err();
+    assert_has(&complaint, "central-1 is unreachable");
+    assert_has(&complaint, "west-1 is unreachable");
+    Ok(())
+}
+
+#[test]
 fn an_import_passes_over_an_address_that_another_cluster_has_taken() -> Result<()> {
     let mut cluster = three_nodes()?;
     let (_server, mut real) = real_redis(&cluster)?;

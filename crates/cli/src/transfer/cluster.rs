@@ -138,9 +138,11 @@ impl Cluster {
         if self.allows_unsettled {
             return Ok(());
         }
-        settling::wait_until_settled(&self.insist(fetch_overview)?, writes, |began| {
-            self.insist(|node| settling::ask(node, began))
-        })
+        settling::wait_until_settled(
+            || self.insist(fetch_overview),
+            writes,
+            |began| self.insist(|node| settling::ask(node, began)),
+        )
     }
 
     /// Waits until reads show what this transfer's doubtful writes did. Gives their keys, to be compared again.

@@ -371,6 +371,32 @@ fn two_thieves_replace_and_add_nobody_through_a_member_that_is_cut_off_with_them
     }
 }
 
+/// To an empty disk they look just like three members that call it while its seeds are down.
+#[test]
+fn three_thieves_replace_nobody_through_an_empty_disk_that_reaches_no_seed() {
+    let (mut cluster, thieves) = (nine(), [4, 6, 8]);
+    let (members, others) = (
+        all_but(&cluster, &[4, 6, 8, VICTIM]),
+        all_but(&cluster, &thieves),
+    );
+    separate(&mut cluster, &[4, 6, 8, VICTIM], &members);
+    cluster.wipe(VICTIM);
+    assert!(thieves.iter().all(|it| cluster.remove_alive(*it, 0)));
+    let (impostor, id) = (cluster.replace(5), NodeId::of(cluster.name(5)));
+    separate(&mut cluster, &[impostor], &others);
+    cluster.point_seed_at(impostor, 8);
+    let listed =
+        |cluster: &Cluster, at: Host| Some(cluster.node(at)?.members().get(id)?.incarnation);
+    let real = listed(&cluster, 5);
+    assert!(cluster.run_until(seconds(60), |it| listed(it, 8) > real));
+    cluster.start(VICTIM);
+    cluster.run_for(seconds(60));
+    assert!(
+        listed(&cluster, VICTIM) <= real,
+        "the empty disk believed them"
+    );
+}
+
 /// `cartwheel remove` waits until the lists agree, and two real orders never have the same number.
 #[test]
 fn a_minority_comes_to_agree_although_its_two_orders_have_different_numbers() {
