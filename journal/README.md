@@ -143,6 +143,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ## Testing
 
+- [Suspect tests were looped on crowded cores](tests-on-crowded-cores.md): one found a bug, and two need their own cores.
 - [Old demands stand beside the looser bounds](restored-demands.md): as expected failures.
 - [Tests that ask for less since the fixes of level 12](looser-tests-at-level-12.md).
 - [The simulator](simulation.md): the production protocol runs from a seed under two checkers, and planted bugs prove that the checks can fail.
@@ -488,6 +489,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A test of the memory budget failed now and then](bug-test-of-full-pools.md) (fixed): it waited for a state that lasted 2.5 s, and never came again.
 - [Three tests took names for mirrors](bug-tests-took-names-for-mirrors.md) (fixed): they now ask the cluster.
 - [The test of equal details failed on a fast machine](bug-test-of-equal-details.md) (fixed): two of its writes shared a millisecond.
+- [Exports and imports waited for what could not come](bug-transfers-wait-in-vain.md) (fixed): a slow question, a late move, a full disk or two dead members.
 - [A test of backups waited for a move that was already over](bug-test-of-a-slow-join.md) (fixed): its joiner never got the slow pace.
 - [Storm tests shared a limit on memory](bug-storms-shared-a-memory-limit.md) (fixed): each now runs in a process of its own.
 - [Stories that no longer caught their planted bugs](stories-that-lost-their-bugs.md) (fixed): holders, pulls and the roll call had come to pass them.

@@ -86,6 +86,12 @@ Two more were thought through and not built.
 - **An empty disk whose seeds are all down** could believe three callers that agree. But then three stolen machines could remove every member through it, where now they cannot. We kept it out.
 - **Two thieves** look just like two survivors to whom an operator has given an order. Only orders that are signed with a key that no node has would tell them apart, and they were not built.
 
+### Three callers as witnesses for an empty disk (2027-01-09)
+
+Now that removals are signed, we built it: a node with no member list asked its callers, and was informed by most of at least three. It then got back in with every seed down.
+But a successor's record has no signature, so three removed machines made it list an impostor in a member's place. To an empty disk they look just like three members, and so would any number. We left it out.
+`three_thieves_replace_nobody_through_an_empty_disk_that_reaches_no_seed` fails with that change. A cure needs signed successors, or witnesses that are named off the disk, which is what seeds are.
+
 ### A hearing for a node's own successor (2027-01-09)
 
 We tried holding a record of the node's own successor for a hearing, like any other, by dropping `record.id() != local.me` from `Gossip::screen`. `a_thief_does_not_stop_a_member_that_is_cut_off_with_it` then
