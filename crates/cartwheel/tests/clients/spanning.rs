@@ -436,6 +436,39 @@ fn a_transaction_whose_holds_lapse_does_not_succeed_beside_its_rival() -> Result
 mod known_issues {
     use super::*;
 
+    /// The first key takes longer to save than the second is held. A try in which the rival comes too late proves nothing.
+    #[test]
+    #[should_panic = "the transaction was split"]
+    fn a_watched_move_applies_whole_although_its_first_write_is_slow() {
+        crate::known_issues::run(|| {
+            let mut cluster = three_nodes()?;
+            cluster.slow_down(&[NODE], Duration::from_millis(400))?;
+            for key in 0..30 {
+                let (mut mover, mut rival) = (redis(&cluster)?, redis(&cluster)?);
+                let [from, to] = ["from", "to"].map(|it| format!("{{t}}{it}{key}"));
+                mover.say(&format!("HINCRBY {from} mug 1"))?;
+                mover.pipeline(&[
+                    &format!("WATCH {from}"),
+                    "MULTI",
+                    &format!("HDEL {from} mug"),
+                    &format!("HSET {to} mug 1"),
+                ])?;
+                let exec = thread::spawn(move || mover.say("EXEC"));
+                let look = format!("CART.GET {to} R 1");
+                while !exec.is_finished() && !rival.say(&look)?.contains("[mug ") {}
+                rival.say(&format!("CART.ADD {from} pen 1 W 1"))?;
+                let answer = exec.join().unwrap()?;
+                let mut has_mug = |key| rival.say(&format!("HEXISTS {key} mug"));
+                let is_in_both = has_mug(&from)? == ":1" && has_mug(&to)? == ":1";
+                assert!(
+                    !is_in_both,
+                    "the transaction was split, and answered {answer}"
+                );
+            }
+            Ok(())
+        });
+    }
+
     /// Each try pauses the renaming node once the new key shows. One that comes too late for the old key proves nothing.
     #[test]
     #[should_panic = "the rename was split"]
