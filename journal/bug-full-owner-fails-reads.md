@@ -10,6 +10,12 @@
 
 **Fix.** None. `can-stop` [no longer relies on such an owner](bug-can-stop-relies-on-full-disks.md). Two cures were weighed, and neither was built. Storing shared rows would let reads spend the reserve that keeps the node running. Keeping them in memory needs a bound, beyond which the read fails again.
 
+**What failed.** A third was built. A read whose sharing is turned down answers without `degraded`, and its context gets [a degraded one's mark](bug-edit-shows-before-its-cause.md#saying-so). That passed the test below.
+But such a read showed a swap of a mug for a pen that was on one disk. That node died, the shopper set the pens to 7, and a quorum showed the mug beside them. No answer had been degraded.
+That trades a refusal for a wrong answer, so it was dropped. `a_read_beside_a_full_owner_is_degraded_if_an_edit_could_outlive_the_request_that_it_showed` fails with it.
+
+The likeliest cure is to have a fallback hold the row, as it does a short write. It must then announce that to the readers, which needs a new message.
+
 **Cost.** None.
 
 **Test.** `a_full_owner_helps_to_read_a_cart_that_has_been_edited_without_it`, which is expected to fail.

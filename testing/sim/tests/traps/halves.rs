@@ -66,6 +66,30 @@ fn an_edit_after_a_degraded_read_does_not_spread_half_of_a_request() {
     assert_eq!(left, "1 hat, 1 mug", "half of a request was applied");
 }
 
+/// The swap is on A alone. C is out of A's reach, and B is full, so the read can share it with nobody.
+#[test]
+fn a_read_beside_a_full_owner_is_degraded_if_an_edit_could_outlive_the_request_that_it_showed() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(A, &key, on_every_owner("mug"));
+    let swap = swapping(cluster.read(A, &key), "mug", "pen");
+    cluster.store_only_on_coordinator(A, &key, swap);
+    cluster.run_short_of_room(B);
+    cluster.mend_all();
+    cluster.isolate(&[C]);
+    let seen = cluster.read(A, &key);
+    let shown = cluster.says(seen);
+    cluster.kill(A);
+    cluster.mend_all();
+    cluster.mend_disk(B);
+    cluster.run_for(seconds(10));
+    cluster.save(B, &key, set(seen, "pen", 7));
+    let later = cluster.shows(B, &key);
+    assert!(
+        shown == "1 pen (degraded)" || later == "7 pen",
+        "{shown}, and then {later}"
+    );
+}
+
 /// Every step but the last has its quorum. C misses the swap, and gets the edit, whose context says that the mug is gone.
 #[test]
 fn a_degraded_read_does_not_show_half_of_a_request_that_a_later_edit_has_spread() {
