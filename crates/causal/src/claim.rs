@@ -376,7 +376,11 @@ impl Attempt {
             let claimed = ours.iter().map(|it| it.claim.brought.clone());
             dropped = among(&dropped, &Row::merge_all(&mut Vec::from_iter(claimed)));
         }
-        let mut graft = vec![whole.without(&whole.dead()), dropped.clone()];
+        let unwanted = self.unwanted(cart, lines, ours, &whole);
+        let mut graft = vec![
+            whole.without(&whole.dead()).without(&unwanted),
+            dropped.clone(),
+        ];
         // The read may have seen an earlier move that was never saved.
         let mut clearing = vec![earlier.repeating()];
         clearing.extend([self.withdrawal(), Row::killing(self.receipt)]);

@@ -587,6 +587,15 @@ fn a_retry_leaves_a_line_whose_first_copy_was_removed() {
 }
 
 #[test]
+fn a_retry_brings_no_new_unit_of_a_line_that_it_leaves() {
+    let mut world = with_the_copy_removed();
+    world.write(2, &[add("mug", 5)]);
+    world.merge(ADA, None);
+    let left = world.guest.hiding_moves().quantity(b"mug");
+    assert_eq!(world.moved("mug") + left, 7);
+}
+
+#[test]
 fn another_merge_does_not_follow_the_removal_of_a_line_that_was_in_both_carts() {
     let mut world = World::with_guest(&[add("mug", 2), add("pen", 1)]);
     world.merge_halfway(ADA);

@@ -86,6 +86,17 @@ impl Attempt {
         Row::killing(with_details(lines, &staying).live_spans())
     }
 
+    /// The part of a `graft` that is for spurned lines. Those stay whole, so any new unit of theirs would be in both carts.
+    pub(super) fn unwanted(
+        &self,
+        cart: &Receiver,
+        lines: &Row,
+        ours: &[&Entry],
+        graft: &Row,
+    ) -> Row {
+        Row::killing(with_details(graft, &self.spurned(cart, lines, ours)).live_spans())
+    }
+
     pub(super) fn doubtful<'a>(&self, cart: &Receiver, lines: &'a Row) -> Vec<&'a [u8]> {
         if !self.terms.depend_on_the_shopper() {
             return Vec::new();

@@ -345,6 +345,22 @@ fn a_checkout_beside_a_merge_in_its_data_center_gets_no_line_that_moves() {
 }
 
 #[test]
+fn a_line_that_is_removed_out_of_turn_does_not_stay_in_the_other_cart() {
+    for step in 0..STEPS {
+        let (mut cluster, [a, b, _]) = guest_with_mugs(Level::NEWEST);
+        save(&mut cluster, a, cart(GUEST), None, adding("pen", 1));
+        let mut removed = 0;
+        merge_beside(&mut cluster, a, Terms::default(), step, |cluster| {
+            let found = read(cluster, b, GUEST);
+            removed = found.decoded.quantity(b"mug");
+            begin(cluster, b, removal(GUEST, &found));
+        });
+        cluster.run_for(seconds(30));
+        assert_eq!(units(&mut cluster, b"mug"), [0, 4 - removed], "step {step}");
+    }
+}
+
+#[test]
 fn max_does_not_count_on_a_line_that_the_shopper_is_removing() {
     for step in 0..STEPS {
         let (mut cluster, [a, ..]) = guest_with_mugs(Level::NEWEST);
