@@ -2,7 +2,7 @@
 
 use cartwheel_causal::{Change, Terms};
 use cartwheel_protocol::errands::merge::Merge;
-use cartwheel_protocol::{Edit, Level, Reply, Request, Write};
+use cartwheel_protocol::{Edit, Found, Level, Reply, Request, Write};
 use cartwheel_sim::{Cluster, Host, cart, seconds};
 
 use crate::merge_races::run;
@@ -61,9 +61,14 @@ fn merge(cluster: &mut Cluster, host: Host, [from, to]: [&str; 2], terms: Terms)
     run(cluster, host, &merge).unwrap().has_left_lines
 }
 
-fn check_out(cluster: &mut Cluster, host: Host, w: Option<usize>) {
+fn check_out(cluster: &mut Cluster, host: Host) {
+    let seen = read(cluster, host, ADA);
+    clear(cluster, host, &seen, None);
+}
+
+fn clear(cluster: &mut Cluster, host: Host, seen: &Found, w: Option<usize>) {
     let write = Write {
-        context: Some(read(cluster, host, ADA).context()),
+        context: Some(seen.context()),
         w,
         ..Write::of(cart(ADA), Edit::Cart(vec![Change::Clear]))
     };
@@ -90,7 +95,7 @@ fn a_line_that_stayed_with_the_guest_does_not_come_back_once_it_is_bought() {
             cluster.kill(c);
             cluster.run_for(seconds(10));
             assert!(merge(&mut cluster, a, [GUEST, ADA], first.clone()));
-            check_out(&mut cluster, a, None);
+            check_out(&mut cluster, a);
             if is_back {
                 in_the_end(&mut cluster);
             }
@@ -110,8 +115,9 @@ fn a_line_that_stayed_with_the_guest_moves_if_the_shoppers_had_gone_beyond_a_cut
     for w in [None, Some(1)] {
         let (mut cluster, [a, _, c]) = carts(2);
         let [d, e] = neighbours(&cluster, c);
+        let seen = read(&mut cluster, c, ADA);
         cluster.isolate(&[c, d, e]);
-        check_out(&mut cluster, c, w);
+        clear(&mut cluster, c, &seen, w);
         assert!(merge(&mut cluster, a, [GUEST, ADA], max()));
         assert_eq!(in_the_end(&mut cluster), ["2 mug", ""]);
         merge(&mut cluster, a, [GUEST, ADA], max());
@@ -128,7 +134,7 @@ fn a_line_that_stayed_with_the_guest_moves_if_another_merge_has_counted_on_it() 
         assert!(merge(&mut cluster, a, [GUEST, ADA], max()));
         in_the_end(&mut cluster);
         assert!(!merge(&mut cluster, a, [source, GUEST], max()));
-        check_out(&mut cluster, a, None);
+        check_out(&mut cluster, a);
         merge(&mut cluster, a, [GUEST, ADA], max());
         assert_eq!(in_the_end(&mut cluster), ["", "3 mug"], "{source}");
     }
@@ -145,7 +151,7 @@ mod known_issues {
         cluster.isolate(&[c, d, e]);
         merge(&mut cluster, c, [GUEST, ADA], max());
         in_the_end(&mut cluster);
-        check_out(&mut cluster, a, None);
+        check_out(&mut cluster, a);
         merge(&mut cluster, a, [GUEST, ADA], max());
         assert_eq!(shown(&mut cluster, a, ADA), "", "bought mugs are back");
     }
