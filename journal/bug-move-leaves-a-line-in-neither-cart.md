@@ -37,10 +37,15 @@ That test found two further ways, and reading the code a third. They were fixed 
 A third test found that the first rule also held for units that were lowered before the first move, so such a line moved twice. It now counts only units that the first claim lacks (`a_line_that_was_lowered_before_it_was_half_moved_moves_once`).
 And a line was still lost if its first copy had been set to zero, or both copies were lowered (`a_half_moved_line_that_a_merge_would_leave_at_zero_is_moved_anew`).
 
+The simulator's search of merges found the opposite, in 1 run of 1,500. A retry left a whole line with the guest, and yet sent the units that had been added to it since, which were then in both carts.
+It now sends nothing of such a line (`a_retry_brings_no_new_unit_of_a_line_that_it_leaves`).
+
 ## What remains
 
 No read finds a removal that only fallbacks beyond a cut have (`max_does_not_rely_on_a_line_whose_removal_only_fallbacks_have`, expected to fail).
-`max` could bring all of the guest's units, with tickets that see only the shopper's. Corrections would then have to end those tickets, and `plain` would still need a cure. We did not build it.
+We tried having `max` bring all of the guest's units, with tickets that see only the shopper's. That test then passes. But a correction takes the units back and leaves the tickets, which take the shopper's own:
+she had 0 mugs for 2 in `a_degraded_merge_with_max_follows_a_removal`, and 2 for 3 in `a_merge_with_max_is_corrected_to_the_larger_quantity`.
+Corrections, retries and twins would each have to end those tickets, and details and `plain` would still need a cure. We went no further, and undid it.
 
 ## Cost
 

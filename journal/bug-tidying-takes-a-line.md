@@ -47,6 +47,16 @@ The date now spares neither a line that was set, nor one with its own date from 
 - A removal as a cut begins still takes the shopper's line if another in its lane was dated in those ten minutes.
 - A new quantity or a decrement beyond a cut counts as earlier.
 
+Three cures were built, and undone:
+
+| Attempt | Meant for | What failed |
+|---|---|---|
+| A removal must be 2 s older than the merge | The slow clock, whose test then passes | Three stories with right clocks got a removed line back, such as `a_merge_follows_a_removal_that_has_waited_out_a_short_cut` |
+| Every merge heeds the cart's date | A cut during the last two writes | A removed line stays, with no fault (`a_line_that_is_removed_out_of_turn_does_not_stay_in_the_other_cart`) |
+| Every removal has its date in its line's lane | The removal as a cut begins, whose test then passes | The same. And a second lane would take a deleted cart past its 40 bytes |
+
+We kept the date for the whole cart, since the old bug was the worse. That lost the shopper's line after one removal as a cut began. The new one needs two removals, and leaves her a line too many.
+
 ## Cost
 
 About 8 bytes for each lane in use, so at most some 130, for good, in the row and the contexts of a cart that was so edited. A degraded write may take one more local round. A later removal of a line that shares a lane keeps a removed line with the shopper.
