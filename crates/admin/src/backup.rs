@@ -56,7 +56,6 @@ const MOST_NAMES: usize = 1000;
 const LISTING_PATIENCE: Duration = Duration::from_secs(1);
 /// Where [`create_whole`] works, in a directory that exists.
 const INNER_DRAFT: &str = "copy.partial";
-pub(crate) const DISK_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// A node's parts in the latest cuts, oldest first.
 #[derive(Default)]
@@ -288,25 +287,6 @@ impl Admin {
         let write = spawn_blocking(move || write_note(Path::new(&copy), COVERAGE_FILE, &text));
         Accepted {
             accepted: matches!(timeout(COVERAGE_PATIENCE, write).await, Ok(Ok(Ok(())))),
-        }
-    }
-
-    /// Waits until all that the node has changed so far is synced, or its disk has failed. Returns how often that has failed.
-    pub(crate) async fn wait_for_sync(&self) -> Result<u64, Stopped> {
-        let (batch, failures_before) = (self.handle)
-            .with_node(|node, _| (node.awaited_batch(), node.counters().disk_failures))
-            .await?;
-        loop {
-            let (is_synced, failures) = (self.handle)
-                .with_node(move |node, _| {
-                    let is_synced = batch.is_none_or(|batch| node.is_synced(batch));
-                    (is_synced, node.counters().disk_failures)
-                })
-                .await?;
-            if is_synced || failures != failures_before {
-                return Ok(failures);
-            }
-            tokio::time::sleep(DISK_POLL_INTERVAL).await;
         }
     }
 }

@@ -52,7 +52,7 @@ pub(crate) async fn retire(
 
 impl Admin {
     async fn change_datacenters(
-        &self,
+        self: &Arc<Self>,
         verb: Verb,
         name: String,
         body: &[u8],
@@ -66,16 +66,17 @@ impl Admin {
         };
         let signature =
             (order.signature.map(|it| BASE64.decode(it)).transpose()).map_err(malformed)?;
-        let outcome = self.handle.with_node(move |node, now| {
-            let Some(mut change) = node.draft_change(verb, &name)? else {
+        let outcome = self.change_members(move |node, now| {
+            let Some(mut change) = node.draft_change(verb, &name).map_err(wrong_change)? else {
                 return Ok(());
             };
             change.number = order.number.unwrap_or(change.number);
             change.nodes = (order.nodes.map_or(change.nodes, u32::from))
                 .max(node.layout().replicas_per_dc as u32);
             node.begin_change(now, &change, signature)
+                .map_err(wrong_change)
         });
-        outcome.await?.map_err(wrong_change)?;
+        outcome.await?;
         Ok(Json(Accepted { accepted: true }))
     }
 }

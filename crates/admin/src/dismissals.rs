@@ -46,11 +46,11 @@ pub(crate) async fn leave(
 ) -> Result<Json<Accepted>, Problem> {
     tracing::info!(name, "an operator asked a member to leave");
     let signed = order_in(&body, false)?;
-    let outcome = admin.handle.with_node(move |node, now| match signed {
-        Some(order) => node.obey(now, &name, order),
-        None => node.leave(now, &name),
+    let outcome = admin.change_members(move |node, now| match signed {
+        Some(order) => node.obey(now, &name, order).map_err(wrong_member),
+        None => node.leave(now, &name).map_err(wrong_member),
     });
-    outcome.await?.map_err(wrong_member)?;
+    outcome.await?;
     Ok(Json(Accepted { accepted: true }))
 }
 
@@ -76,17 +76,18 @@ pub(crate) async fn remove(
     if removal < admin.lowest_removal(&name) {
         return Err(wrong_member(WrongMember::Outdated(name)));
     }
-    let outcome = admin.handle.with_node(move |node, now| {
+    let outcome = admin.change_members(move |node, now| {
         match signed {
-            Some(order) => node.obey(now, &name, order)?,
-            None => node.remove(now, &name, removal)?,
+            Some(order) => node.obey(now, &name, order),
+            None => node.remove(now, &name, removal),
         }
+        .map_err(wrong_member)?;
         let listed = node.members().get(NodeId::of(&name));
         Ok(listed.and_then(|it| it.revoked_until).unwrap_or(removal))
     });
     Ok(Json(Removed {
         accepted: true,
-        removal: outcome.await?.map_err(wrong_member)?,
+        removal: outcome.await?,
     }))
 }
 

@@ -21,6 +21,7 @@ mod overview;
 mod replicas;
 mod report;
 mod roll_call;
+mod saving;
 mod stopping;
 mod upgrade;
 
@@ -69,6 +70,7 @@ struct Admin {
     started: Instant,
     started_at: SystemTime,
     calls: roll_call::Calls,
+    accepting_loss: tokio::sync::Mutex<()>,
     gathered: Arc<tokio::sync::Mutex<overview::Gathered>>,
     stoppable: stopping::LatestAnswer,
     metrics: metrics::LatestPage,
@@ -101,6 +103,7 @@ pub fn start(
         started: Instant::now(),
         started_at: SystemTime::now(),
         calls: roll_call::Calls::new(),
+        accepting_loss: Default::default(),
         gathered: Arc::default(),
         stoppable: Arc::default(),
         metrics: metrics::LatestPage::default(),

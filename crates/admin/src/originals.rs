@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Admin;
 use crate::api::AcceptedLoss;
-use crate::backup::DISK_POLL_INTERVAL;
+use crate::saving::DISK_POLL_INTERVAL;
 
 /// Each round may ask every member a question.
 const SHORTEST_REST: Duration = Duration::from_secs(4);
@@ -51,18 +51,22 @@ impl Admin {
         Ok(())
     }
 
-    pub(crate) async fn accept_loss(&self) -> Result<AcceptedLoss, Stopped> {
-        let partitions = self
-            .handle
-            .with_node(|node, _| node.accept_losses() as u64)
-            .await?;
-        if partitions > 0 {
-            tracing::warn!(
-                partitions,
-                "an operator has given up the rows that a salvage could not read"
-            );
-        }
-        Ok(AcceptedLoss { partitions })
+    /// None if it could not be saved, or if the order is a repeat of one that still waits for the disk, and has the count.
+    pub(crate) async fn accept_loss(&self) -> Result<Option<AcceptedLoss>, Stopped> {
+        let Ok(_turn) = self.accepting_loss.try_lock() else {
+            return Ok(None);
+        };
+        self.save(|node| {
+            let partitions = node.accept_losses() as u64;
+            if partitions > 0 {
+                tracing::warn!(
+                    partitions,
+                    "an operator has given up the rows that a salvage could not read"
+                );
+            }
+            AcceptedLoss { partitions }
+        })
+        .await
     }
 
     /// Says whether all of it has now been read.

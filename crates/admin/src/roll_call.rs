@@ -22,6 +22,7 @@ use crate::Admin;
 use crate::api::{Accepted, Outcome, Outcomes, Retune};
 use crate::bad_sectors::Votes;
 use crate::orders::Recency;
+use crate::saving::SAVING_PATIENCE;
 use crate::stopping::Duties;
 
 /// Together about as long as the failure detector waits: an overloaded node is slow, not gone.
@@ -45,6 +46,7 @@ pub(crate) enum Order {
     LiftBarrier { cut: i64, late: Vec<NodeId> },
     Backup { cut: i64, name: String },
     NoteCoverage { cut: i64, text: String },
+    SaveMembers,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -123,7 +125,11 @@ impl Admin {
         self: &Arc<Self>,
         order: Order,
     ) -> Result<Roll<T>, Stopped> {
-        self.call_in_rounds(order, None, ROUND).await
+        let round = match order {
+            Order::AcceptLoss => SAVING_PATIENCE / ROUNDS,
+            _ => ROUND,
+        };
+        self.call_in_rounds(order, None, round).await
     }
 
     /// Calls only these members, and waits for each of them for about so long.
@@ -224,13 +230,17 @@ impl Admin {
         Ok(())
     }
 
-    /// Orders are obeyed in turn, but for the one that waits for the disk.
+    /// Orders are obeyed in turn, but for those that wait for the disk.
     async fn take_order(
         self: &Arc<Self>,
         order: Order,
         reply: impl FnOnce(Box<RawValue>) + Send + 'static,
     ) -> Result<(), Stopped> {
-        if matches!(order, Order::PrepareBackup) {
+        let reply = |said: Option<_>| said.map_or((), reply);
+        if matches!(
+            order,
+            Order::PrepareBackup | Order::AcceptLoss | Order::SaveMembers
+        ) {
             let admin = self.clone();
             tokio::spawn(async move { admin.obey(order).await.map(reply) });
             Ok(())
@@ -239,7 +249,8 @@ impl Admin {
         }
     }
 
-    async fn obey(self: &Arc<Self>, order: Order) -> Result<Box<RawValue>, Stopped> {
+    /// None if the node has nothing to confirm, and so stays silent.
+    async fn obey(self: &Arc<Self>, order: Order) -> Result<Option<Box<RawValue>>, Stopped> {
         let reply = match order {
             Order::Report => to_raw_value(&self.report().await?),
             Order::History => to_raw_value(&*self.samples.lock().unwrap()),
@@ -247,7 +258,11 @@ impl Admin {
                 self.handle.with_node(|node, _| node.start_repair()).await?;
                 to_raw_value(&Accepted { accepted: true })
             }
-            Order::AcceptLoss => to_raw_value(&self.accept_loss().await?),
+            Order::AcceptLoss => match self.accept_loss().await? {
+                Some(accepted) => to_raw_value(&accepted),
+                None => return Ok(None),
+            },
+            Order::SaveMembers => to_raw_value(&self.saved_members().await?),
             Order::Settle(recency) => to_raw_value(&self.settle(recency).await?),
             Order::Retune(retune) => {
                 let pacing = self
@@ -278,7 +293,7 @@ impl Admin {
             Order::Backup { cut, name } => to_raw_value(&self.back_up(cut, name)),
             Order::NoteCoverage { cut, text } => to_raw_value(&self.note_coverage(cut, text).await),
         };
-        Ok(reply.expect("replies are plain data"))
+        Ok(Some(reply.expect("replies are plain data")))
     }
 }
 
