@@ -223,8 +223,9 @@ impl Storage {
     /// While the disk is full, gives back the room of what has been deleted. A few large rows would start no compaction.
     /// Call it every few seconds.
     pub fn reclaim(&self) -> Result<(), DiskError> {
-        let is_wanted = self.0.reserve.can_gain_by_compacting();
         self.guarded(|open| {
+            let is_wanted =
+                self.0.reserve.can_gain_by_compacting() && !open.engine.tables().are_shared();
             if is_wanted && open.has_deleted.swap(false, Relaxed) {
                 open.engine.erase()?;
             }

@@ -1,6 +1,7 @@
 //! RocksDB, as a keeper of sorted tables: it takes whole buffers, and keeps no log of its own.
 
 use std::ops::ControlFlow;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
@@ -155,6 +156,12 @@ impl Tables {
         let found = tables.iter().filter_map(|table| table.metadata().ok());
         let bytes: u64 = found.map(|table| table.len()).sum();
         bytes.saturating_sub(self.bytes())
+    }
+
+    /// Whether a backup has a hard link to some table. Compacting that one takes room, and gives none back.
+    pub fn are_shared(&self) -> bool {
+        let tables = files::list(self.db.path(), is_table).unwrap_or_default();
+        (tables.iter()).any(|table| table.metadata().is_ok_and(|it| it.nlink() > 1))
     }
 
     /// Has every table compacted down to the oldest level now, or else only once it is old.

@@ -203,3 +203,46 @@ fn it_has_room_again_once_a_few_large_rows_are_deleted() {
     }
     assert_eq!(everything(&storage).unwrap().len(), 1);
 }
+
+#[test]
+fn it_spends_no_room_on_rewriting_tables_that_a_backup_holds() {
+    let Some(disk) = small_disk("full::it_spends_no_room_on_rewriting_tables_that_a_backup_holds")
+    else {
+        return;
+    };
+    let storage = open_with_buffer(&disk.join("node"), 64 << 10);
+    let noise = || (0..30_000).map(|_| rand::random::<u8>()).collect();
+    let entries = Vec::from_iter((0..150).map(|n| (key(n), noise())));
+    storage.import(&entries).unwrap();
+    let edits = Vec::from_iter(
+        (0..150)
+            .filter(|n| n % 5 > 0)
+            .map(|n| Edit::Delete { key: key(n) }),
+    );
+    let backup = disk.join("backup");
+    storage.cut(|| ()).unwrap().move_to(&backup).unwrap();
+    storage.commit(&Batch { edits }).unwrap();
+    fs::write(disk.join("ballast"), vec![1; 3 << 19]).unwrap();
+    let tend = || {
+        storage.tend_reserve();
+        storage.reclaim().unwrap();
+        thread::sleep(Duration::from_millis(100));
+    };
+    let free = || {
+        rustix::fs::statvfs(&disk)
+            .map(|it| it.f_bavail * it.f_frsize)
+            .unwrap()
+    };
+    storage.tend_reserve();
+    assert!(storage.is_full());
+    let before = free();
+    (0..40).for_each(|_| tend());
+    assert!(free() + (256 << 10) > before, "{before} fell to {}", free());
+
+    fs::remove_dir_all(backup).unwrap();
+    let began = Instant::now();
+    while storage.is_full() {
+        assert!(began.elapsed() < Duration::from_secs(120), "it stays full");
+        tend();
+    }
+}
