@@ -24,7 +24,7 @@ enum Step {
     Status,
     /// Have every node use the new release's messages and disk format. There is no way back
     Finish {
-        /// Go on without these members if they are down. They can come back only on the new release
+        /// Go on without these members if they are down or full. They can come back only on the new release
         #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
         without: Vec<String>,
     },
@@ -42,14 +42,24 @@ impl Upgrade {
             }
         };
         self.connection.show(&said, print);
-        let behind = (said.nodes.iter()).filter(|it| it.outcome.level < it.outcome.newest_level);
-        let behind = Vec::from_iter(behind.map(|it| it.node.as_str())).join(", ");
-        ensure!(
-            matches!(self.step, Step::Status) || behind.is_empty(),
-            "these cannot write to their data directories, and are out of the cluster until they can: {behind}"
-        );
-        Ok(())
+        match &self.step {
+            Step::Status => Ok(()),
+            Step::Finish { without } => ensure_finished(&said, without),
+        }
     }
+}
+
+/// A member that cannot note the new level on its disk follows the others without it, so one that was excused is no failure.
+fn ensure_finished(said: &Outcomes<Release>, without: &[String]) -> Result<()> {
+    let (behind, raised): (Vec<_>, Vec<_>) =
+        (said.nodes.iter()).partition(|it| it.outcome.level < it.outcome.newest_level);
+    let behind = (behind.iter()).filter(|it| raised.is_empty() || !without.contains(&it.node));
+    let behind = Vec::from_iter(behind.map(|it| it.node.as_str())).join(", ");
+    ensure!(
+        behind.is_empty(),
+        "these cannot write the new level to their data directories, so mend their disks and run this again: {behind}"
+    );
+    Ok(())
 }
 
 fn print(said: &Outcomes<Release>) {
@@ -87,5 +97,41 @@ fn some_of(names: &[String]) -> String {
     match names.split_at_checked(NAMES_SHOWN) {
         Some((some, rest @ [_, ..])) => format!("{} and {} more", some.join(", "), rest.len()),
         _ => names.join(", "),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The members are called a, b and so on, and the newest level is 2.
+    fn finish(levels: &[u8], without: &str) -> Result<()> {
+        let said = |(&level, name): (_, char)| Outcome {
+            node: name.into(),
+            outcome: Release {
+                version: String::new(),
+                level,
+                newest_level: 2,
+                members: None,
+                cannot_store: level < 2,
+            },
+        };
+        let said = Outcomes {
+            nodes: levels.iter().zip('a'..).map(said).collect(),
+            unreachable: Vec::new(),
+        };
+        ensure_finished(&said, &[without.into()])
+    }
+
+    #[test]
+    fn a_finish_without_a_full_member_succeeds_once_another_has_the_level() {
+        finish(&[2, 1], "b").unwrap();
+        assert!(
+            finish(&[2, 1, 1], "b")
+                .unwrap_err()
+                .to_string()
+                .ends_with(": c")
+        );
+        assert!(finish(&[1], "a").is_err());
     }
 }
