@@ -152,6 +152,30 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic = "it left only once the owner had room"]
+    fn a_node_that_holds_a_hint_for_a_full_owner_leaves() {
+        let key = cart("ada");
+        let (mut cluster, owners) = nine(&key);
+        cluster.run_short_of_room(owners[0]);
+        cluster.run_for(seconds(3));
+        cluster.save(
+            owners[1],
+            &key,
+            Write {
+                w: 3,
+                ..add("mug", 1)
+            },
+        );
+        let holds = |it: &_| !owners.contains(it) && !cluster.stored(*it, &key).is_empty();
+        let holder = cluster.hosts().find(holds).unwrap();
+        assert!(cluster.leave(holder, holder));
+        let has_left = cluster.run_until(seconds(120), |it| it.node(holder).is_none());
+        cluster.mend_disk(owners[0]);
+        assert!(cluster.run_until(seconds(120), |it| it.node(holder).is_none()));
+        assert!(has_left, "it left only once the owner had room");
+    }
+
+    #[test]
     #[should_panic = "(degraded)"]
     fn a_full_owner_helps_to_read_a_cart_that_has_been_edited_without_it() {
         let key = cart("ada");

@@ -117,3 +117,23 @@ fn a_member_on_an_empty_disk_keeps_its_partitions_in_an_outage() {
     assert_all_readable(&mut cluster, &keys);
     cluster.finish();
 }
+
+mod known_issues {
+    use cartwheel_ring::{Step, Verb};
+    use cartwheel_sim::{Cluster, cart, seconds};
+
+    #[test]
+    #[should_panic = "it counted only once the node was back"]
+    fn a_data_center_is_added_while_one_node_is_down() {
+        let (mut cluster, [asked, absent, _]) = crate::nine(&cart("ada"));
+        cluster.crash(absent);
+        cluster.change_datacenters(Verb::Add, 3, asked).unwrap();
+        cluster.run_for(seconds(1));
+        (0..3).for_each(|_| _ = cluster.join_with_care(3));
+        let counts = |it: &Cluster| it.step_at(asked) >= Step::Second;
+        let has_counted = cluster.run_until(seconds(120), counts);
+        cluster.restart(absent);
+        assert!(cluster.run_until(seconds(120), counts));
+        assert!(has_counted, "it counted only once the node was back");
+    }
+}
