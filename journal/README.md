@@ -393,6 +393,10 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 ### Hangs, crashes and refusals
 
 - [A full owner cannot help to read a cart that is in use](bug-full-owner-fails-reads.md) (open).
+- [A confirmed order was lost in a power cut](bug-confirmed-order-was-lost.md) (fixed): the answer waits for a disk.
+- [A full disk that held a backup lost more room](bug-reclaiming-beside-a-backup.md) (fixed).
+- [One owner holds up a leave, or a new data center](bug-changes-wait-for-one-owner.md) (open).
+- [`upgrade finish --without` a full node reported failure](bug-finish-without-a-full-node-failed.md) (fixed).
 - [`upgrade finish` shut out a node whose disk was full](bug-finish-shuts-out-a-full-node.md) (fixed): nobody asked whether it could write.
 - [Full disks stayed full after nodes were added](bug-full-disk-keeps-handed-over-rows.md) (fixed): a few large deletions started no compaction.
 - [An expired cart could not be read while its writes were degraded](bug-degraded-expiry-fails-reads.md) (fixed).
