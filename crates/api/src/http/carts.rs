@@ -12,6 +12,7 @@ use base64::prelude::BASE64_STANDARD as BASE64;
 use bytes::Bytes;
 use cartwheel_causal::{Change, KeyType, Line, MEMBERS, Plan, Row, Timestamp, Value};
 use cartwheel_commands::{Contents, Now, When, float, numbered_position, stored_score};
+use cartwheel_expiry::Epitaph;
 use cartwheel_protocol::{Deadline, Edit, Found, Write};
 use cartwheel_ring::Key;
 use serde::{Deserialize, Serialize, Serializer};
@@ -111,6 +112,16 @@ impl<'a> Cart<'a> {
         Self {
             context: store.context(key, found),
             ..Self::without_context(found)
+        }
+    }
+
+    /// For the last lines of a cart that has expired. Its deadline may no longer show, beside one that came too late.
+    pub fn expired(store: &Store, key: &Key, found: &'a Found) -> Self {
+        let cart = Self::new(store, key, found);
+        let end = Epitaph::saved_in(&found.decoded).and_then(Epitaph::expiry);
+        Self {
+            expires_at: (now_of(found).expiry_of(end.map(Deadline::At))).or(cart.expires_at),
+            ..cart
         }
     }
 

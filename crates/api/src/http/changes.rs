@@ -166,7 +166,10 @@ impl<'a> ChangedCart<'a> {
             cart: String::from_utf8_lossy(key.name()).into(),
             cart_base64: is_binary.then(|| BASE64_STANDARD.encode(key.name())),
             cause: *cause,
-            contents: Cart::new(store, key, found),
+            contents: match cause {
+                Cause::Expiry => Cart::expired(store, key, found),
+                Cause::Write | Cause::Delete => Cart::new(store, key, found),
+            },
         }
     }
 }

@@ -136,6 +136,32 @@ fn for_each_cart(cluster: &Cluster, command: &str, told: &Value) -> Result<Value
     Ok(carts.map(|it| (it, told.clone())).collect())
 }
 
+/// With an owner away, each leaves a record for a cart that may be out of sight.
+#[test]
+fn an_expiry_has_its_deadline_although_a_renewal_came_too_late() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let mut reader = Reader::begin(&mut cluster, "")?;
+    let wanted = for_each_cart(&cluster, "HSET KEY mug 1", &json!(["expiry", {"mug": 1}]))?;
+    cluster.kill("west-1")?;
+    let mut redis = redis(&cluster)?;
+    let carts = Vec::from_iter(wanted.as_object().unwrap().keys());
+    for (cart, late) in (carts.iter()).zip(["PERSIST KEY", "EXPIRE KEY 5000"].iter().cycle()) {
+        redis.call(&format!("PEXPIRE {cart} 50"))?;
+        cluster.wait_for("the expiry", |_| {
+            ensure!(redis.say(&format!("EXISTS {cart}"))? == ":0");
+            Ok(())
+        })?;
+        redis.call(&late.replace("KEY", cart))?;
+    }
+    cluster.restart("west-1")?;
+    cluster.settle()?;
+    reader.follow(&mut cluster, NODE, &wanted)?;
+    for change in reader.known.values() {
+        assert!(change["expires_at"].is_u64(), "{change}");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_cursor_outlasts_leaves_in_every_data_center_and_gets_what_only_the_leavers_listed()
 -> Result<()> {
