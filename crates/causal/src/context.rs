@@ -121,10 +121,18 @@ impl Context {
         fields.filter(|field| !Self::may_be_hash(field))
     }
 
-    /// Whether anything may have been seen in a field that begins with this byte. The hash of a long name does not tell.
-    pub(crate) fn may_have_a_field_under(&self, first: u8) -> bool {
-        let mut names = self.row.labels.iter().map(|label| label.field);
-        names.any(|name| name.first() == Some(&first) || name.len() == HASHED_FIELD_BYTES)
+    /// Its names for the fields that may begin with this byte. The hash of a long name does not tell.
+    pub(crate) fn possible_fields_under(&self, first: u8) -> impl Iterator<Item = &[u8]> {
+        let names = self.row.labels.iter().map(|label| label.field);
+        names.filter(move |name| name.first() == Some(&first) || Self::may_be_hash(name))
+    }
+
+    /// The context of a client who has seen only these of its dots.
+    pub(crate) fn among(&self, dots: &Row) -> Self {
+        Self {
+            row: among(&self.row, dots),
+            ..Self::default()
+        }
     }
 
     /// Whether a context may know some longer field, which could be an item, by this name.
@@ -258,7 +266,7 @@ pub(crate) enum Fate {
 }
 
 /// A field's name if that is short, and otherwise its hash.
-fn short_name(field: &[u8]) -> Cow<'_, [u8]> {
+pub(crate) fn short_name(field: &[u8]) -> Cow<'_, [u8]> {
     match field.len() {
         ..HASHED_FIELD_BYTES => field.into(),
         _ => blake3::hash(field).as_bytes()[..HASHED_FIELD_BYTES]

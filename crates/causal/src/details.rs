@@ -4,12 +4,14 @@
 //! spares the details. It gives their dots a **reprieve**, which names those units, and they end when all of those are dead.
 //! No later removal could be relied on to end them: it may never have seen them, or spare them for the units of the first.
 //!
-//! A removal that cannot see the unit saves its date. A copy that has had both the unit and the details then **rescues** those, if the
+//! A removal that cannot see the unit saves its [date](dates). A copy that has had both the unit and the details then **rescues** those, if the
 //! unit is the older: it keeps them under new dots, with a reprieve. A unit that was added after the removal begins a new line.
 //!
 //! ```text
 //! reprieve = round:8 units        `units` is a row of dead dots; a merge keeps the later round
 //! ```
+
+mod dates;
 
 use std::collections::BTreeMap;
 
@@ -39,7 +41,7 @@ impl Plan {
     /// Whether it is worth reading the cart for [`Self::spare_details`].
     pub fn may_remove_details(&self, context: &Context) -> bool {
         match self.clears() {
-            true => context.may_have_a_field_under(DETAILS),
+            true => context.possible_fields_under(DETAILS).next().is_some(),
             false => (self.removed_fields())
                 .any(|field| item_detailed_by(field).is_some() && context.has_field(field)),
         }
@@ -111,7 +113,7 @@ impl Row {
         let had_them = |Stamp { made, born, .. }| {
             born.zip(given.born)
                 .is_none_or(|(own, theirs)| own <= theirs)
-                && (self.lost_a_line_since(made) || self.edited_since(made)(item))
+                && self.lost_details_since(details, given.made, made)
         };
         let units = self
             .live_stamps()

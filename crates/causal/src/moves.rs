@@ -32,6 +32,8 @@ mod record;
 mod sales;
 mod shortfall;
 
+pub(crate) use dates::date;
+
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 

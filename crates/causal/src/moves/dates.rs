@@ -6,7 +6,7 @@
 //! Lines share a few lanes, which bounds a cart's dates. One that is too late can only leave a shopper a line.
 //!
 //! A write cannot know that a cut has just begun. So even one that seems sure to meet any merge has a date, in one lane for the
-//! whole cart. So has an emptying that removes [details](crate::details).
+//! whole cart. So has such an emptying, if it removes [details](crate::details).
 
 use crate::{Context, Dot, Lane, Plan, Row, Span, Timestamp, is_item, item_detailed_by};
 
@@ -26,21 +26,22 @@ impl Lane {
 
     /// Whether its dots stand for a time: an object's delete has the first lane, and dates have the next. Nobody issues those.
     pub fn holds_a_time(self) -> bool {
-        self <= MINORITY
+        self <= Self::LAST_FOR_DETAILS
     }
 }
 
 impl Plan {
-    /// The dates of this write. An emptying needs none, since it has its shadows. Nor does a new quantity, which the next merge brings.
+    /// The dates of this write. An emptying needs only those of details, since it has its shadows. A new quantity needs none, since the next merge brings it.
     pub fn dates(&self, context: &Context, now: Timestamp) -> Row {
+        let of_details = self.dates_of_details(context, now);
         if self.empties(context) {
-            return Row::default();
+            return of_details;
         }
         let is_line = |field: &[u8]| is_item(item_detailed_by(field).unwrap_or(field));
         let removed = self
             .removed_fields()
             .filter(|it| is_line(it) && context.has_field(it));
-        Row::killing(removed.map(|field| date(lane_of(field), now)))
+        Row::killing(removed.map(|field| date(lane_of(field), now))).merge(&of_details)
     }
 
     /// A write with a low W is not degraded, and so leaves no [flag](crate::Sign::Flag) on what it is `ending`. It leaves this.
@@ -57,16 +58,16 @@ impl Plan {
 
     /// The date for the whole cart, if this write needs one.
     pub(crate) fn common_date(&self, context: &Context) -> Option<Row> {
-        let now = self.began?;
+        let now = self.began.filter(|_| self.date.is_none())?;
         let is_needed = match self.empties(context) {
             true => self.may_remove_details(context),
-            false => self.date.is_none() && !self.dates(context, now).is_empty(),
+            false => !self.dates(context, now).is_empty(),
         };
         is_needed.then(|| Row::killing([date(ANY_LINE, now)]))
     }
 }
 
-fn date(lane: Lane, now: Timestamp) -> Span {
+pub(crate) fn date(lane: Lane, now: Timestamp) -> Span {
     Span {
         lane,
         start: 0,
@@ -89,8 +90,13 @@ impl Row {
         Self::killing(self.spans().filter(|it| it.lane == MINORITY))
     }
 
+    pub(crate) fn has_any_date_since(&self, time: Timestamp) -> bool {
+        let mut times = self.spans().take_while(|it| it.lane.holds_a_time());
+        times.any(|it| it.lane != Lane::EPITAPH && it.end >= time.0)
+    }
+
     /// A write repeats ends as a burial together with their dates.
-    fn has_date_since(&self, lane: Lane, time: Timestamp) -> bool {
+    pub(crate) fn has_date_since(&self, lane: Lane, time: Timestamp) -> bool {
         let counter = time.0.saturating_sub(1);
         let dot = Dot { lane, counter };
         self.is_dead(dot) || self.buries_any(dot.span())

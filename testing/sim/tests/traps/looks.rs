@@ -30,13 +30,13 @@ fn a_removal_is_saved_in_time_though_its_look_is_not_answered() {
     assert!(matches!(reply, Some((_, Reply::Saved(_)))), "{reply:?}");
 }
 
-fn add(item: &[u8]) -> Change {
+pub fn add(item: &[u8]) -> Change {
     let (field, quantity) = (item.into(), 1);
     Change::Add { field, quantity }
 }
 
 /// Every owner has a pen, and a mug with its price.
-fn priced_mug() -> (Cluster, [Host; 3]) {
+pub fn priced_mug() -> (Cluster, [Host; 3]) {
     let (mut cluster, owners) = nine(&cart("k"));
     let (field, value) = (details_of(b"mug"), "899 cents".into());
     for change in [add(b"pen"), add(b"mug"), Change::Set { field, value }] {
@@ -46,12 +46,12 @@ fn priced_mug() -> (Cluster, [Host; 3]) {
     (cluster, owners)
 }
 
-fn removals() -> [Vec<Change>; 2] {
+pub fn removals() -> [Vec<Change>; 2] {
     let line = [b"mug"[..].into(), details_of(b"mug")].map(|field| Change::Remove { field });
     [line.into(), vec![Change::Clear]]
 }
 
-fn edit(cluster: &mut Cluster, host: Host, changes: Vec<Change>) {
+pub fn edit(cluster: &mut Cluster, host: Host, changes: Vec<Change>) {
     let write = Write {
         context: Some(read(cluster, host, "k").context()),
         has_old_context: true,
@@ -62,7 +62,7 @@ fn edit(cluster: &mut Cluster, host: Host, changes: Vec<Change>) {
 }
 
 /// Whether the one mug has its price once all is settled. No disk keeps that beyond the mug.
-fn has_price_in_the_end(cluster: &mut Cluster, owners: [Host; 3]) -> bool {
+pub fn has_price_in_the_end(cluster: &mut Cluster, owners: [Host; 3]) -> bool {
     cluster.heal();
     cluster.settle();
     let priced = owners.map(|host| {
@@ -153,16 +153,11 @@ fn the_retry_of_a_removal_gives_no_later_unit_the_old_price() {
     add_after_a_clear(|cluster, a, seen| save(cluster, a, cart("k"), Some(seen), Change::Clear));
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic = "the removed price is back"]
-    fn a_unit_that_is_added_beyond_a_cut_after_a_removal_never_has_the_old_price() {
-        add_after_a_clear(|cluster, a, _| {
-            let (field, value) = (details_of(b"hat"), "5 cents".into());
-            edit(cluster, a, vec![add(b"hat"), Change::Set { field, value }]);
-            edit(cluster, a, vec![Change::Clear]);
-        });
-    }
+#[test]
+fn a_unit_that_is_added_beyond_a_cut_after_a_removal_never_has_the_old_price() {
+    add_after_a_clear(|cluster, a, _| {
+        let (field, value) = (details_of(b"hat"), "5 cents".into());
+        edit(cluster, a, vec![add(b"hat"), Change::Set { field, value }]);
+        edit(cluster, a, vec![Change::Clear]);
+    });
 }

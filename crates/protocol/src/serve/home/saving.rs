@@ -17,7 +17,7 @@ use crate::serve::{
     CopyNews, Delta, Done, Duty, Findings, Outcome, Reply, Request, Save, Standing, Store, Stored,
     Tag, ToReplica, Turn, Waiter, Wake,
 };
-use crate::timing::serve::{PROBE_PAUSE, STAND_INS_PATIENCE};
+use crate::timing::serve::{LATE_WORK, PROBE_PAUSE, STAND_INS_PATIENCE};
 use crate::timing::write::MICROS_PER_BYTE;
 use crate::{Map, Reads, Time, tally};
 
@@ -72,7 +72,7 @@ struct Write {
 impl Saving {
     pub fn begin(&mut self, turn: &mut Turn, entry: NodeId, tag: Tag, save: Box<Save>) {
         let Save {
-            delta,
+            mut delta,
             w,
             reported,
             waited,
@@ -121,15 +121,23 @@ impl Saving {
             copy.iter().for_each(|it| new_units = new_units.without(it));
         }
         let belief = (copy.as_ref()).map_or(Belief::default(), |it| Belief::of(it, &row));
-        if let Ok(copy) = copy
-            && expiry::doubts(&copy, &row, belief.at_home(), || turn.time().time)
+        if let Ok(copy) = &copy
+            && expiry::doubts(copy, &row, belief.at_home(), || turn.time().time)
         {
-            findings.outlines.get_or_insert_default().before = expiry::outline(&copy);
+            findings.outlines.get_or_insert_default().before = expiry::outline(copy);
         }
         if expiry::is_of_two_carts(&row) {
             findings.outlines.get_or_insert_default().at_home = expiry::outline(&row);
         }
         let waited = waited.saturating_add(turn.peers.round_trip(entry) / 2);
+        // The entry turns to no other home before this one is late.
+        let age = waited.saturating_add(LATE_WORK);
+        if let Ok(copy) = &copy
+            && let dates = row.dates_at_home(copy, turn.time().time, age)
+            && !dates.is_empty()
+        {
+            delta.parcel.row = row.merge(&dates).encode().into();
+        }
         let write = Write {
             entry: Some((entry, tag)),
             waiter: Waiter {
