@@ -123,7 +123,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Details that pile up](old-details.md) (withdrawn): a second write removed a line's oldest details, which let a clock choose what is kept.
 - [Listing keys](listing.md): a cursor is a partition and a position, so a scan can go on through any node while the ring changes.
 - [Writes that fit were refused as full](bug-refused-as-full.md): a rival's string and expired lines counted against them.
-- [The change feed](change-feed.md): every copy lists the names that change, and a page reads those carts. Its bugs: [an old end came last](bug-feed-told-an-old-end.md), [changes went with nodes](bug-feed-lost-changes-with-nodes.md), [it caught up too soon](bug-feed-caught-up-too-soon.md), [it guessed how a cart ended](bug-feed-guessed-how-a-cart-ended.md), [reused names ended it](bug-feed-ended-when-names-were-reused.md), [one cart held it up](bug-one-cart-held-up-the-feed.md), [leavers' changes had no limit](bug-leavers-changes-had-no-limit.md).
+- [The change feed](change-feed.md): every copy lists the names that change, and a page reads those carts. Its bugs: [an old end came last](bug-feed-told-an-old-end.md), [changes went with nodes](bug-feed-lost-changes-with-nodes.md), [it caught up too soon](bug-feed-caught-up-too-soon.md), [it guessed how a cart ended](bug-feed-guessed-how-a-cart-ended.md), [an expiry lacked its deadline](bug-feed-expiry-lacks-its-deadline.md), [reused names ended it](bug-feed-ended-when-names-were-reused.md), [one cart held it up](bug-one-cart-held-up-the-feed.md), [leavers' changes had no limit](bug-leavers-changes-had-no-limit.md).
 - [Scripts, `WATCH`, `RENAME` and transactions on several keys](scripts-and-watch.md): each is built of jobs on one key, which already take turns.
 - [Importing from Redis](import.md): Redis names the keys that change and each is copied again, so no command is ever replayed.
 - [Abandoned commands](abandoned-commands.md) (superseded): a Redis command had to prove that its client was still there before it removed anything.
@@ -186,7 +186,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 ### Saved data is lost, or a node is stuck
 
 - [A retry with `expires_in` through a lagging owner made later adds expire](bug-retry-through-a-lagging-owner-expires-adds.md) (fixed): only its home was asked whether it was a retry.
-- [A unit that a removal could not see loses its line's details](bug-unseen-unit-loses-its-details.md) (fixed): the removal's date tells it from a new line.
+- [A unit that a removal could not see loses its line's details](bug-unseen-unit-loses-its-details.md) (fixed): the removal's date tells it from a new line. [So did an add just ahead of one](bug-add-beside-a-removal-loses-its-details.md) (fixed).
 - [A retried checkout left a line in no order and no cart](bug-retried-checkout-loses-a-line.md) (fixed): what only some attempts took is put back.
 - [Tidying a guest's cart took the shopper's line](bug-tidying-takes-a-line.md) (fixed, but for wrong clocks and two races): a removal now saves its time.
 - [Clearing a guest took a nameless item from the shopper](bug-clear-takes-a-nameless-line.md) (fixed): the empty name was taken for an object's.

@@ -33,10 +33,22 @@ The date takes 8 bytes for good. A read can show the unit without its details un
 ## What remains
 
 Independent testing by a model found that the fix can rescue too much, in 4 of 4 carts each. A cart has only its latest date, so a retried or further removal makes a later unit look earlier. And a dead dot does not say that its details had been replaced first.
-Either way the unit gets the details that its side showed when it was added (`a_unit_that_is_added_beyond_a_cut_after_a_removal_never_has_the_old_price`, expected to fail).
+Either way the unit gets the details that its side showed when it was added.
 
 The retry is cured. A removal of details reads the cart anyway, and saves no date if all that it ends is dead already (`the_retry_of_a_removal_gives_no_later_unit_the_old_price`).
-The rest needs a date for each removed dot, kept for good. We kept the fix, since the old bug was the worse: it lost saved details in any race, with no fault. This one needs a split, and gives a unit the details that its shopper was shown.
+
+So is most of the further removal. One that is degraded, finds an owner late or has `w=1` dates the details themselves, in one of 32 lanes by their name, and that date outranks the cart's.
+`a_unit_that_is_added_beyond_a_cut_after_a_removal_never_has_the_old_price` and `a_later_checkout_of_another_line_changes_nothing_for_a_unit_beyond_a_cut` failed before.
+Lanes by dot would tell two prices of one line apart, but would miss a retried write's twin, and so lose details.
+
+That costs 8 bytes a lane for good, so at most some 260. A cart of three priced lines that is checked out in an outage leaves 57 bytes, where 40 are promised
+(`a_cart_that_is_checked_out_in_an_outage_leaves_at_most_forty_bytes`, expected to fail). We chose the right answer over the size. In a clear, an item whose name has 24 bytes or more
+takes a lane too, since a context has only its hash. A clear that turns out degraded takes one more round.
+
+Three cases are left. Both removals come before the split is noticed, and so share the cart's date. Or their lines share a lane. Those need a date for every removal, kept for good.
+Or the details had been replaced (`a_unit_beyond_a_cut_never_has_a_price_that_was_replaced`, expected to fail). The right ones are then erased from every disk, so the answer was wrong before the fix too: no details.
+
+We kept the fix, since the old bug was the worse: it lost saved details in any race, with no fault. This one needs a split, and gives a unit the details that its shopper was shown.
 
 ## Tests
 
