@@ -369,6 +369,25 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic = "the retry has moved the deadline"]
+    fn a_retried_removal_with_expires_in_lengthens_no_later_deadline() {
+        crate::known_issues::run(|| {
+            let cluster = one_node(&[])?;
+            let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
+            redis.call("HSET ada mug 1 hat 1")?;
+            let context = http.cart("ada")?.json()?["context"].take();
+            let changes = json!([{"op": "remove", "item": "mug"}]);
+            let body = json!({"changes": changes, "context": context, "expires_in": 90_000});
+            post_keyed(http, "ada", &body)?;
+            ensure!(redis.say("EXPIRE ada 1000")? == ":1");
+            post_keyed(http, "ada", &body)?;
+            let left: i64 = redis.say("TTL ada")?[1..].parse()?;
+            assert!(left <= 1000, "the retry has moved the deadline");
+            Ok(())
+        });
+    }
+
+    #[test]
     #[should_panic = "it passed for a retry"]
     fn an_idempotency_key_that_is_reused_with_another_lifetime_is_refused() {
         let cluster = one_node(&[]).unwrap();
