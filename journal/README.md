@@ -300,7 +300,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A gap in the change log let an old disk vote](bug-gap-in-the-change-log.md) (fixed): a dropped range now takes the batch's own entries.
 - [An owner showed both attempts after fetching from a stand-in](bug-backfill-without-receipts.md) (fixed): no row travels without its receipts.
 - [A retry brought back an item that a read had shown among many](bug-many-attempts-shown-from-memory.md) (fixed): such a read waits for the disk.
-- [With an owner down, a login leaves lines with the guest](bug-login-leaves-lines-with-the-guest.md) (fixed, but for splits): the next login drops those that the shopper has had.
+- [With an owner down, a login leaves lines with the guest](bug-login-leaves-lines-with-the-guest.md) (open): its answers now say so. Dropping them at the next login lost lines.
 - [A merge's retry took the next guest's line](bug-merge-retry-takes-a-later-line.md) (open): to give it back did more harm.
 - [A chain of merges kept a removed line](bug-second-merge-outruns-a-correction.md) (narrowed): a move from a split now stays open for 20 s longer.
 - [A line that was saved for later missed its removal](bug-saved-for-later-keeps-a-removed-line.md) (fixed): a move of some items no longer takes that for an emptying.

@@ -1,6 +1,6 @@
 # With an owner down, a login leaves lines with the guest
 
-*2027-01-09. Status: fixed for an owner that is down, open for the small side of a split. Found by independent testing by a model, of the core.*
+*2027-01-09. Status: open, though the answers now say so. Found by independent testing by a model, of the core.*
 
 ## How it showed
 
@@ -20,11 +20,14 @@ The rest came later. Each of these tests had been an expected failure.
 
 - A strict merge withdraws its claim, and is refused (`a_strict_merge_leaves_no_line_with_the_guest`).
 - The receipt names the dots that stayed, so a retry is degraded while any of them is live (`the_retry_of_a_merge_that_left_a_line_says_that_it_is_degraded`).
-- The next merge drops a leftover that the shopper has had (`the_next_login_brings_back_nothing_that_was_merged_with_an_owner_down`, and `testing/sim/tests/traps/merge_leftovers.rs`).
 
-The last must tell a removal that the first merge missed from one that came after it. If a majority showed the line, only a write to a minority can have been missed. A degraded one leaves a flag, and one with a low W now leaves a date.
-So the first merge notes which of the shopper's dots it counted on, under a hash of those marks. The next drops the leftover if the dots have ended and the marks are the same (`causal/src/claim/leftovers.rs`). No clock decides.
-It does not if those dots have moved on, or if another merge has counted on the leftover itself: the line would then be in neither cart.
+## A cure that lost lines
+
+Commit `d60adc66` had the next merge drop a line that the shopper had had. That must tell a removal which the first merge missed from one that came after it.
+We believed that every write which a majority misses leaves a mark: a degraded one its flag, and one with a low W a new date. So the line was dropped if the shopper's had ended and her row had no new mark. The test passed.
+
+Independent testing by a model then found the line in neither cart, in two ways. A removal that gets a 503 beyond a cut is kept, and has no flag: 48 carts of 48. And a later `w=1` removal's date covers a missed one's: 10 of 10.
+A safe cure needs proof that a removal came after the merge, and not the absence of a mark. We undid it, since a loss is worse than the old bug.
 
 ## Options
 
@@ -40,10 +43,9 @@ These were weighed on paper.
 
 More logins are degraded. That needs no fault if another merge is moving the shopper's line, or if a retry leaves a half-moved line that she has removed.
 A strict login with `max` or `plain` and a shared line fails for as long as one of the three owners of that cart is away.
-The guest's row keeps about three dead runs for each line that stayed. A cart that is edited with a low W keeps 8 more bytes. Dropping leftovers takes up to six more rounds. All but the refusal and the receipt need level 12.
+The guest's row keeps a dead run for each line that stayed.
 
 ## What remains
 
-- After a merge on the small side, an earlier removal on the large has no mark, so nothing is noted (`the_next_login_brings_back_nothing_that_was_merged_on_the_small_side`, expected to fail).
-- Any new mark in the shopper's row leaves the doubt, as does an old flag on her line. A line that she has only lowered is raised again.
+- The next login still brings the line (`the_next_login_brings_back_nothing_that_was_merged_with_an_owner_down`, expected to fail).
 - The strict retry of a merge that stopped halfway still answers `degraded` if the shopper has removed her copy, or if her line is under another merge's claim. A refusal could last for good.

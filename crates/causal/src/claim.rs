@@ -19,7 +19,6 @@
 //! Attempts on two sides of a split see none of each other's claims, and both go ahead. Otherwise every read must include all
 //! that was saved before it. `tests/merges.rs` tries every order of these steps, and `tests/split_merges.rs` adds the splits.
 
-mod leftovers;
 mod receiver;
 
 pub use receiver::Receiver;
@@ -247,11 +246,8 @@ impl Attempt {
                 // Opposite merges that have stopped halfway would wait for each other for good.
                 self.is_in_doubt =
                     (cart.is_degraded || ours.len() == 1) && !self.doubtful(cart, lines).is_empty();
-                return (self
-                    .dropping_leftovers(cart, stored, lines)
-                    .map(Step::Claim))
-                .or_else(|| self.renewing(cart, lines, &ours))
-                .unwrap_or_else(|| self.moving(cart, stored, lines, &ours, hidden, now));
+                return (self.renewing(cart, lines, &ours))
+                    .unwrap_or_else(|| self.moving(cart, stored, lines, &ours, hidden, now));
             }
             None if lines.runs.is_empty() => {
                 return self.moving(cart, stored, lines, &ours, hidden, now);
@@ -399,8 +395,6 @@ impl Attempt {
         let leaving = lines.before(&self.staying(cart, lines, ours));
         let staying = lines.before(&leaving);
         let raising = self.raising(cart, &staying);
-        graft.push(self.needing_leftovers(cart, lines));
-        clearing.push(self.noting_leftovers(cart, &staying));
         clearing.push(self.receipt_for_staying(&staying));
         for (lines, stays) in [(&leaving, false), (&raising, true)] {
             if lines.runs.is_empty() {

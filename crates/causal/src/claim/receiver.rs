@@ -16,8 +16,6 @@ pub struct Receiver {
     pub expired: Row,
     /// Some owner may have a write that the read lacks.
     pub is_degraded: bool,
-    /// It has every write that most owners have.
-    pub is_majority: bool,
 }
 
 impl Receiver {
@@ -110,7 +108,7 @@ impl Attempt {
     }
 
     /// The items for which the terms count on the receiving cart's line.
-    pub(super) fn fitted<'a>(&self, lines: &'a Row) -> impl Iterator<Item = &'a [u8]> {
+    fn fitted<'a>(&self, lines: &'a Row) -> impl Iterator<Item = &'a [u8]> {
         items(lines).filter(|it| self.terms.takes_larger || self.terms.plain.contains(*it))
     }
 

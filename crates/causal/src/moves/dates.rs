@@ -12,8 +12,6 @@ use crate::{Context, Dot, Lane, Plan, Row, Span, Timestamp, is_item, item_detail
 
 const LANES: u8 = 16;
 const ANY_LINE: Lane = Lane(LANES as u64 + 1);
-/// For a write that ends any dot, and has a low W.
-const MINORITY: Lane = Lane(Lane::EPITAPH.0 + 1);
 
 fn lane_of(field: &[u8]) -> Lane {
     let hash = blake3::hash(item_detailed_by(field).unwrap_or(field));
@@ -42,12 +40,6 @@ impl Plan {
             .removed_fields()
             .filter(|it| is_line(it) && context.has_field(it));
         Row::killing(removed.map(|field| date(lane_of(field), now))).merge(&of_details)
-    }
-
-    /// A write with a low W is not degraded, and so leaves no [flag](crate::Sign::Flag) on what it is `ending`. It leaves this.
-    pub(crate) fn minority_date(&self, ending: &Row) -> Option<Row> {
-        let now = (self.began).filter(|_| self.has_low_w && !ending.is_empty())?;
-        Some(Row::killing([date(MINORITY, now)]))
     }
 
     /// Whether all that the write ends is dead in `cart`, as for a retry. A new date would make that removal look later than it was.
@@ -84,10 +76,6 @@ impl Row {
     /// Whether any other write has removed a line since `time`.
     pub(crate) fn lost_a_line_since(&self, time: Timestamp) -> bool {
         self.has_date_since(ANY_LINE, time)
-    }
-
-    pub(crate) fn date_of_minorities(&self) -> Self {
-        Self::killing(self.spans().filter(|it| it.lane == MINORITY))
     }
 
     pub(crate) fn has_any_date_since(&self, time: Timestamp) -> bool {

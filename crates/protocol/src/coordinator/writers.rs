@@ -139,7 +139,6 @@ impl Writer {
             local.settings.level >= Level::V12 && context.is_some() && !plan.is_for_an_object;
         let mut date = may_be_dated.then(|| local.time().time);
         plan.began = date;
-        plan.has_low_w = is_minority(local, w) || w.is_some_and(|w| w < local.settings.w);
         plan.date = date.take_if(|_| may_miss_a_merge(local, &key, w));
         let mut writer = Self::new(ticket, plan, context, timestamp, stamping);
         writer.date = date;

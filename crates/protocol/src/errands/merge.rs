@@ -223,7 +223,6 @@ impl Merge {
                 expired: it.moment.hidden().clone(),
                 // The small side of a split may have removed what a majority shows.
                 is_degraded: it.degraded || it.moment.misses_an_owner || carts.lacks_an_owner,
-                is_majority: !it.degraded && door.are_all_own_writes_in(&self.cart, &it.decoded),
             });
             match attempt.next_into(&receiver.unwrap_or_default(), &stored, moment.hidden(), now) {
                 Step::Yield => return Err(Inexact::Contested.into()),

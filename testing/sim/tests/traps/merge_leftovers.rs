@@ -1,4 +1,4 @@
-//! A line that a merge has left with the guest is dropped by the next if the shopper has had it, and otherwise moves.
+//! A line that a merge has left with the guest moves with the next.
 
 use cartwheel_causal::{Change, Terms};
 use cartwheel_protocol::errands::merge::Merge;
@@ -84,30 +84,23 @@ fn in_the_end(cluster: &mut Cluster) -> [String; 2] {
 }
 
 #[test]
-fn a_line_that_stayed_with_the_guest_does_not_come_back_once_it_is_bought() {
-    for (first, next) in [
-        (max(), max()),
-        (plain(), plain()),
-        (max(), Terms::default()),
-    ] {
-        for (mugs, is_back) in [(2, false), (2, true), (5, false), (5, true)] {
-            let (mut cluster, [a, _, c]) = carts(mugs);
-            cluster.kill(c);
-            cluster.run_for(seconds(10));
-            assert!(merge(&mut cluster, a, [GUEST, ADA], first.clone()));
-            check_out(&mut cluster, a);
-            if is_back {
-                in_the_end(&mut cluster);
-            }
-            add(&mut cluster, a, GUEST, "mug", 1);
-            assert!(!merge(&mut cluster, a, [GUEST, ADA], next.clone()));
-            assert_eq!(
-                in_the_end(&mut cluster),
-                ["", "1 mug"],
-                "{next:?} {mugs} {is_back}"
-            );
-        }
-    }
+fn a_line_that_stayed_with_the_guest_moves_although_a_later_removal_was_in_sight() {
+    let (mut cluster, [a, _, c]) = carts(2);
+    let ([d, e], seen) = (neighbours(&cluster, c), read(&mut cluster, c, ADA));
+    cluster.isolate(&[c, d, e]);
+    clear(&mut cluster, c, &seen, Some(1));
+    add(&mut cluster, a, ADA, "pen", 1);
+    let field = b"pen"[..].into();
+    let write = Write {
+        context: Some(read(&mut cluster, a, ADA).context()),
+        w: Some(1),
+        ..Write::of(cart(ADA), Edit::Cart(vec![Change::Remove { field }]))
+    };
+    cluster.ask_unrecorded(a, Request::Write(write));
+    assert!(merge(&mut cluster, a, [GUEST, ADA], plain()));
+    in_the_end(&mut cluster);
+    merge(&mut cluster, a, [GUEST, ADA], plain());
+    assert_eq!(in_the_end(&mut cluster), ["", "2 mug"]);
 }
 
 #[test]
