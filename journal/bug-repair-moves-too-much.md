@@ -38,3 +38,5 @@ None yet.
 ## The stuck joiner
 
 *2027-01-09.* The planted bug no longer brings it back, in ten seeds of ten. Its cause was never found, and [pulls](pulls.md) have since replaced the code that fetched those rows.
+
+[A further attempt](showing-open-bugs.md#not-shown) did not show it either.

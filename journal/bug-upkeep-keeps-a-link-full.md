@@ -38,7 +38,7 @@ Strain at first also stopped a write's search for nodes. Independent testing by 
 ## Cost
 
 Strain lasts for up to a minute after its cause. Meanwhile a node is slower to call an idle member unreachable, and one repair of each pair may come eight intervals after the last.
-If only a few of many silent peers come back, and they say nothing, finding them takes up to a second for each that is silent. Until then their reads can miss this node's degraded writes.
+If only a few of many silent peers come back, and they say nothing, finding them takes up to a second for each that is silent. That made reads miss degraded writes, and [is fixed](bug-strain-hides-a-return.md).
 
 ## What is left
 

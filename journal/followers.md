@@ -88,3 +88,5 @@ At 600 nodes its second second had 651,000 packets after those changes, 725,000 
 Seed 400000000153 found it, at a draft of [later work](reads-through-an-outage.md). A first read need not wait for one of those that it calls, since a short write lies on two.
 But the other was cut off from the reader, which had no scope of its that named the partition, and so did not count it. A read now counts the owners and stand-ins of its own ring too.
 A reader whose ring differs from the writer's could still be misled in this way. We have no run that shows it. Waiting for all would cure that, and cost first reads 1.7 s whenever one of nine nodes has just died.
+
+A first read has since been made to wait for all. Trying to show that miss found [another](bug-reads-miss-a-joiner.md).

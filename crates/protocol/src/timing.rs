@@ -126,6 +126,8 @@ pub(crate) mod serve {
     /// Between the probes of one peer, and between calls to all that are silent.
     pub const PROBE_PAUSE: Duration = millis(100);
     pub const RECALL_PAUSE: Duration = millis(500);
+    /// The shortest and longest between a strained node's probes of a silent peer on whose word reads depend. They must know of its return in 2 s.
+    pub const HAIL_PAUSE: [Duration; 2] = [millis(1400), millis(1700)];
     /// Between two timings of every link for unanswered pings. A thin link loses some all the time.
     pub const SURVEY_PAUSE: Duration = millis(30_000);
     /// How long after one of many silent peers has come back the others are expected to.

@@ -75,6 +75,11 @@ impl Envelope {
     pub fn is_superseded_by(&self, listed: Incarnation) -> bool {
         self.rank < listed.into()
     }
+
+    /// Whether the sender is a later process than the one that is `listed` under its name.
+    pub fn supersedes(&self, listed: Incarnation) -> bool {
+        self.rank > listed.into()
+    }
 }
 
 /// The highest number that the sender has had from one life of the receiver.

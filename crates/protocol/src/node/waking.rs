@@ -139,6 +139,12 @@ impl Node {
         if self.may_know_a_later_life(from.node, &envelope, &body) {
             self.presume(Finding::MayBeBehind);
         }
+        if matches!(body, Body::Channel(_))
+            && (self.local.view.members().get(from.node))
+                .is_none_or(|it| it.phase.is_gone() && envelope.supersedes(it.incarnation))
+        {
+            self.local.peers.note_unlisted(from.node);
+        }
         // Records may say that the node has been replaced, and change no data.
         let is_harmless = matches!(
             body,

@@ -261,6 +261,8 @@ impl Holdings {
 
     /// Ends the episodes that are over.
     pub fn beat(&mut self, turn: &mut Turn) {
+        let is_untold = |node| !self.episodes.is_empty() && self.untold.contains_key(&node);
+        turn.peers.hail_for_reads(is_untold);
         self.is_scope_new &= !self.outdated.is_empty();
         if self.is_scope_new {
             self.tell_outdated(turn, TOLD_OF_SCOPE_PER_BEAT);
@@ -344,13 +346,14 @@ impl Holdings {
             (turn.peers.channel).set_state(pieces::split(item, most_bytes));
             turn.peers.take_state(turn.me, state);
         }
-        self.untold.retain(|node, _| turn.view.is_present(*node));
+        let (view, peers) = (turn.view, &*turn.peers);
+        (self.untold).retain(|node, _| view.is_present(*node) || peers.unlisted().contains(node));
         let versions = self.episodes.iter().map(|it| it.version);
         let earlier = self.urgent;
         self.urgent = versions.fold(earlier.max(self.awaited), Version::max);
-        let (view, peers) = (turn.view, &*turn.peers);
         let all = |audience| {
-            (view.present().iter().copied()).filter(move |it| peers.is_in(audience, *it))
+            (view.present().iter().chain(peers.unlisted()).copied())
+                .filter(move |it| peers.is_in(audience, *it))
         };
         let (must_hear, mut due) = (std::mem::take(&mut self.must_hear), Vec::new());
         if self.urgent > earlier {

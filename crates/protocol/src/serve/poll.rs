@@ -131,8 +131,8 @@ impl Poll {
             .flat_map(|it| turn.peers.holders.of(*it))
         {
             let is_same = |it: &Holder| (it.node, it.backer) == (holder.node, holder.backer);
-            if !turn.view.is_present(holder.node) {
-                // Its word has come before its record.
+            if !turn.peers.unlisted().contains(&holder.node) && !turn.view.is_present(holder.node) {
+                // It has gone, but may yet be listed again.
                 self.followed = 0;
             } else if !self.holders.iter().any(is_same) && !self.has_turned_to(holder.node) {
                 self.holders.push(holder);

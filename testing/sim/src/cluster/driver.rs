@@ -220,11 +220,11 @@ impl Cluster {
             Destination::Process(record) => (self.addresses.get(&record.peer_addr), None),
             Destination::Member(id) => {
                 assert_ne!(id, sender, "a node addressed itself");
-                let record = process.node.members().get(id);
-                (
-                    record.and_then(|record| self.addresses.get(&record.peer_addr)),
-                    Some(id),
-                )
+                let host = match process.node.members().get(id) {
+                    Some(record) => self.addresses.get(&record.peer_addr),
+                    None => process.callers.get(&id),
+                };
+                (host, Some(id))
             }
         };
         let Some(&to) = host else { return };
@@ -291,6 +291,12 @@ impl Cluster {
         self.charge(to, 0, bytes.len());
         self.note_trip(from, to, sent);
         self.script.note_sender(to, sender, from);
+        if self.shape.answers_unlisted
+            && let Some(process) = &mut self.machines[to].process
+            && process.node.members().get(sender).is_none()
+        {
+            process.callers.entry(sender).or_insert(from);
+        }
         if receiver.is_some() {
             self.note_heard(to, from, sent);
         }

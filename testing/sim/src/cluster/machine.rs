@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cartwheel_protocol::{Node, Time, Voucher};
-use cartwheel_ring::Member;
+use cartwheel_ring::{Member, NodeId};
 
 use super::cold_reads::Device;
 use super::disk::VirtualDisk;
@@ -102,6 +102,8 @@ pub struct Process {
     pub inbox: Inbox,
     /// For each other machine, when the latest message that has come from it was sent.
     pub heard: BTreeMap<Host, Time>,
+    /// Who first called under each name that it had no record of. A real link answers there until there is one.
+    pub callers: BTreeMap<NodeId, Host>,
     pub names_taken: u64,
     /// The entry in the history, while it is finding out whether another process holds its name.
     pub contest: Option<usize>,
@@ -116,6 +118,7 @@ impl Process {
             pause: None,
             inbox: Inbox::default(),
             heard: BTreeMap::new(),
+            callers: BTreeMap::new(),
             names_taken: 0,
             contest: None,
         }

@@ -115,6 +115,9 @@ pub struct Shape {
     pub timer_resolution: Duration,
     /// If set, nodes share machines, and their messages share packets.
     pub uplink: Option<Uplink>,
+    /// Whether a node can send to a caller of which it has no record, as a real link can. It is off because some stories rely on that
+    /// silence. Turn it on where gossip is slow to tell of a join. See `journal/bug-reads-miss-a-joiner.md`.
+    pub answers_unlisted: bool,
     /// Whether the ledger is shown every change to a disk, which takes time in proportion to the number of keys.
     pub watches_disks: bool,
     /// Whether the ledger holds the nodes to its invariants, which takes time, and honest messages.
@@ -147,6 +150,7 @@ impl Default for Shape {
             cpu: Cpu::default(),
             timer_resolution: Duration::from_micros(1),
             uplink: None,
+            answers_unlisted: false,
             watches_disks: true,
             audit: true,
             trace: std::env::var_os("CARTWHEEL_TRACE").is_some(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use cartwheel_checker::{Request, Write};
 use cartwheel_protocol::Reads;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Kind, Shape, SlowLink, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Host, Kind, Meaning, Shape, SlowLink, add, cart, millis, seconds};
 
 use crate::holders::plainly;
 
@@ -23,7 +23,12 @@ struct Scene {
 }
 
 fn scene() -> Scene {
+    scene_with(false)
+}
+
+fn scene_with(answers_unlisted: bool) -> Scene {
     let shape = Shape {
+        answers_unlisted,
         nodes_per_dc: 10,
         partitions: 256,
         reads: Reads::Quorum,
@@ -268,4 +273,103 @@ fn a_first_read_waits_for_a_holder_whose_partner_became_a_stand_in_beyond_a_cut(
     scene.slow_down(usual[1]);
     scene.save_on(&[usual[1], newcomer], 2);
     assert_eq!(scene.read(2).0, "1 mug");
+}
+
+/// Who joins, and what some members have heard of that.
+#[derive(Clone, Copy, PartialEq)]
+enum Joiner {
+    Known,
+    Unknown,
+    /// It has the name of a member that has left, and they know only of that.
+    ThoughtGone,
+}
+
+impl Scene {
+    /// A node joins beside `leaver`, or in its place. All the gossip that would tell the `ignorant` is lost.
+    fn join(&mut self, kind: Joiner, leaver: Host, ignorant: Vec<Host>) -> Host {
+        let cluster = &mut self.cluster;
+        let joiner = if kind == Joiner::ThoughtGone {
+            cluster.leave(leaver, leaver);
+            assert!(cluster.run_until(seconds(120), |it| it.node(leaver).is_none()));
+            cluster.run_for(seconds(10));
+            cluster.rejoin(leaver);
+            leaver
+        } else {
+            cluster.join(cluster.dc(leaver))
+        };
+        let sample = ignorant[0];
+        if kind != Joiner::Known {
+            cluster.hold(move |it| {
+                ignorant.contains(&it.to)
+                    && (it.means(Meaning::CarriesNewsOfMembers)
+                        || it.from == joiner && it.perhaps().means(Meaning::IsGossip))
+            });
+        }
+        cluster.run_for(seconds(8));
+        let listed = |host| cluster.node(host).unwrap().members().present().count();
+        assert_eq!(listed(sample) == listed(joiner), kind == Joiner::Known);
+        joiner
+    }
+}
+
+fn read_through(joiner: Joiner) -> String {
+    let mut scene = scene_with(true);
+    let holders = [scene.usual[1], scene.usual[2]];
+    scene.reader = scene.join(joiner, scene.reader, holders.to_vec());
+    assert_eq!(scene.read(2).0, "nothing");
+    scene.save_on(&holders, 2);
+    scene.read(2).0
+}
+
+/// The reader is cut off from the other holder.
+fn first_read_of_a_write_on(joiner: Joiner) -> String {
+    let mut scene = scene_with(true);
+    let holders = [
+        scene.join(joiner, scene.others[4], vec![scene.reader]),
+        scene.usual[1],
+    ];
+    scene.cluster.cut(&holders[1..], &[scene.reader]);
+    scene.save_on(&holders, 2);
+    scene.read(2).0
+}
+
+#[test]
+fn a_holder_tells_a_reader_of_whose_join_it_has_not_heard() {
+    assert_eq!(read_through(Joiner::Known), "1 mug");
+    assert_eq!(read_through(Joiner::Unknown), "1 mug");
+}
+
+#[test]
+fn a_first_read_asks_a_holder_of_whose_join_it_has_not_heard() {
+    assert_eq!(first_read_of_a_write_on(Joiner::Known), "1 mug");
+    assert_eq!(first_read_of_a_write_on(Joiner::Unknown), "1 mug");
+}
+
+#[test]
+fn a_holder_tells_a_reader_of_whose_return_it_has_not_heard() {
+    assert_eq!(read_through(Joiner::ThoughtGone), "1 mug");
+}
+
+#[test]
+fn a_first_read_asks_a_holder_of_whose_return_it_has_not_heard() {
+    assert_eq!(first_read_of_a_write_on(Joiner::ThoughtGone), "1 mug");
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "the holder has told"]
+    fn a_holder_tells_few_members_of_a_key_that_all_have_read() {
+        let [control, told] = [false, true].map(|have_all_read| {
+            let mut scene = scene();
+            for host in scene.cluster.hosts().filter(|_| have_all_read) {
+                scene.cluster.read(host, &scene.key);
+            }
+            scene.cluster.run_for(seconds(5));
+            scene.told_in_a_cut().len()
+        });
+        assert!(control <= 15, "{control}");
+        assert!(told <= 15, "the holder has told {told} members of 29");
+    }
 }

@@ -5,7 +5,7 @@ use cartwheel_sim::{
     Bottleneck, Cluster, Host, Shape, SlowLink, add, cart, expire, millis, object, put, seconds,
 };
 
-use crate::known_issues::{A, B, C, cluster_of, shape};
+use crate::known_issues::{A, B, C, cluster_of, read_strictly, shape};
 
 /// Thirty nodes, of which ten are behind the link. Some writes have begun as it turned thin, and two nodes have restarted.
 fn behind_a_thin_link(queue_millis: u64) -> (Cluster, [usize; 2]) {
@@ -79,6 +79,90 @@ fn nodes_that_have_slowed_their_upkeep_know_of_a_heal_within_two_seconds() {
     cluster.heal();
     cluster.run_for(seconds(2));
     assert_eq!(silent(&cluster), 0);
+}
+
+/// What a reader knows as its way to the holders comes back.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Reader {
+    /// It has first read the key during the cut, and awaits their answers.
+    Calling,
+    /// It follows them, and they have not been able to tell it.
+    Untold,
+    /// It knows that they are holders, and has found them silent.
+    Told,
+}
+
+/// A data center's link flaps, and then stays down while a write is saved there. Only the ways between its holders and one reader come back.
+fn read_two_seconds_after_a_few_links_return(flaps: usize, kind: Reader, place: usize) -> String {
+    let shape = Shape {
+        partitions: 32,
+        ..shape(10)
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    let (far, near): (Vec<_>, Vec<_>) = cluster.hosts().partition(|it| cluster.dc(*it) == 2);
+    let cut_under_load = |cluster: &mut Cluster| {
+        cluster.isolate(&far);
+        for host in cluster.hosts() {
+            cluster.begin(host, &cart(&host.to_string()), add("pen", 1));
+        }
+        cluster.run_for(seconds(3));
+    };
+    for _ in 0..flaps {
+        cut_under_load(&mut cluster);
+        cluster.mend_all();
+        cluster.run_for(seconds(2));
+    }
+    cluster.run_for(seconds(if kind == Reader::Calling { 5 } else { 10 }));
+    let reader = cluster.strangers(&key)[place];
+    if kind >= Reader::Untold {
+        cluster.read(reader, &key);
+    }
+    cut_under_load(&mut cluster);
+    cluster.save(cluster.owners(&key)[2], &key, add("mug", 1));
+    let holders = cluster.holders(&key);
+    let rest = Vec::from_iter(far.iter().copied().filter(|it| !holders.contains(it)));
+    let others = Vec::from_iter(near.iter().copied().filter(|it| *it != reader));
+    let mend_a_few = |cluster: &mut Cluster| {
+        cluster.mend_all();
+        for (one, other) in [(&rest, &near), (&holders, &others)] {
+            cluster.cut(one, other);
+            cluster.cut(other, one);
+        }
+    };
+    if kind == Reader::Told {
+        mend_a_few(&mut cluster);
+        cluster.run_for(seconds(20));
+        cluster.isolate(&far);
+    }
+    assert_eq!(cluster.shows(reader, &key), "nothing");
+    cluster.run_for(seconds(1));
+    mend_a_few(&mut cluster);
+    cluster.run_for(seconds(2));
+    read_strictly(&mut cluster, reader, &key, 2)
+}
+
+/// A ping may find the way by luck, so several readers try.
+fn assert_finds_the_write_despite_strain(kind: Reader, flaps: usize) {
+    for flaps in [0, flaps] {
+        let shown =
+            [3, 4, 6, 7].map(|it| read_two_seconds_after_a_few_links_return(flaps, kind, it));
+        assert_eq!(shown, ["1 mug"; 4], "after {flaps} flaps");
+    }
+}
+
+#[test]
+fn a_strained_reader_goes_on_calling_those_who_may_hold_its_key() {
+    assert_finds_the_write_despite_strain(Reader::Calling, 20);
+}
+
+#[test]
+fn a_strained_holder_tells_a_reader_within_two_seconds_of_its_return() {
+    assert_finds_the_write_despite_strain(Reader::Untold, 12);
+}
+
+#[test]
+fn a_strained_reader_finds_a_holder_within_two_seconds_of_its_return() {
+    assert_finds_the_write_despite_strain(Reader::Told, 12);
 }
 
 #[test]

@@ -1,7 +1,11 @@
 //! Every node is short of processor time, and no node or link fails.
 
 use cartwheel_checker::{Read, Request};
+use cartwheel_protocol::Reads;
+use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Cpu, Shape, add, cart, millis, seconds};
+
+use crate::known_issues::add_once;
 
 #[test]
 fn strict_reads_find_the_degraded_writes_of_an_overload() {
@@ -47,5 +51,47 @@ fn strict_reads_find_the_degraded_writes_of_an_overload() {
     for read in reads {
         cluster.wait(read);
         assert_eq!(cluster.says(read), "1 mug");
+    }
+}
+
+/// Three owners are swamped, so that writes go to fallbacks. The owners then recover, but no hint reaches them.
+#[test]
+fn every_node_finds_the_writes_that_swamped_owners_still_lack() {
+    for reads in [Reads::Quorum, Reads::Local] {
+        let shape = Shape {
+            nodes_per_dc: 15,
+            partitions: 1024,
+            reads,
+            timer_resolution: millis(8),
+            watches_disks: false,
+            audit: false,
+            ..Shape::default()
+        };
+        let (first, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+        cluster.run_for(seconds(20));
+        let (owners, strangers) = (cluster.owners(&first), cluster.strangers(&first));
+        let cpu = Cpu {
+            per_event: seconds(3),
+            ..Cpu::default()
+        };
+        owners.iter().for_each(|it| cluster.starve(*it, cpu));
+        let swamped = owners.clone();
+        cluster.hold(move |it| swamped.contains(&it.to) && it.is_background() && it.carries_rows());
+        cluster.run_for(seconds(5));
+        let keys = Vec::from_iter(cluster.hosts().map(|it| crate::beside(&first, it)));
+        for (key, entry) in keys.iter().zip(strangers[..3].iter().cycle()) {
+            cluster.save(*entry, key, add_once("mug"));
+        }
+        owners.iter().for_each(|it| cluster.mend_cpu(*it));
+        cluster.run_for(seconds(15));
+        let is_missed = |key: &&Key| {
+            owners
+                .iter()
+                .all(|it| cluster.row_on_disk(*it, key).is_empty())
+        };
+        assert!(keys.iter().filter(is_missed).count() > keys.len() / 2);
+        for (key, host) in keys.iter().zip(cluster.hosts()) {
+            assert_eq!(cluster.shows(host, key), "1 mug");
+        }
     }
 }

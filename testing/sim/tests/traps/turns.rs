@@ -13,6 +13,7 @@ use cartwheel_protocol::{
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, SlowLink, cart, millis, seconds};
 
+mod delays;
 mod handover;
 mod no_keeper;
 

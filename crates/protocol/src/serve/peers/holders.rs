@@ -52,6 +52,10 @@ impl KnownHolders {
         serials.map(|it| self.holders[it]).collect()
     }
 
+    pub(super) fn has(&self, node: NodeId) -> bool {
+        self.by_member.contains_key(&node)
+    }
+
     /// How many partitions have any.
     pub fn partitions(&self) -> usize {
         self.by_partition.len()

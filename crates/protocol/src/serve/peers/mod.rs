@@ -62,6 +62,8 @@ pub(crate) struct Peers {
     retimed: Time,
     /// The members that have yet to answer the roll, and are not silent.
     unheard: BTreeSet<NodeId>,
+    /// Those that have [spoken before their records came](Self::note_unlisted).
+    unlisted: BTreeSet<NodeId>,
     roll: Tag,
     /// A new node has been hearing of further members, and expects more until then.
     list_grows_until: Time,
@@ -145,6 +147,7 @@ struct Peer {
     /// Whether any request waits to see that it answers.
     is_probed: bool,
     next_probe: Time,
+    next_hail: Time,
     /// By audience.
     next_alarm: [NextSweep; 2],
     /// While it is far: when it was last probed or alarmed for a request, and when it was last only timed.
@@ -177,6 +180,7 @@ impl Peers {
             laggards: BTreeSet::new(),
             retimed: now,
             unheard: BTreeSet::new(),
+            unlisted: BTreeSet::new(),
             roll: Tag {
                 id: Id(0),
                 round: 0,

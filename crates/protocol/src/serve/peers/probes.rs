@@ -9,7 +9,9 @@ use cartwheel_ring::NodeId;
 use super::{Duty, Peer, Peers, Standing};
 use crate::Time;
 use crate::serve::{Audience, Concern, Item, Request, ToReplica};
-use crate::timing::serve::{LONG_ROUND_TRIP, PROBE_PAUSE, RECALL_PAUSE, REJOIN, SURVEY_PAUSE};
+use crate::timing::serve::{
+    HAIL_PAUSE, LONG_ROUND_TRIP, PROBE_PAUSE, RECALL_PAUSE, REJOIN, SURVEY_PAUSE,
+};
 
 /// The channel believes the shortest of so many round trips.
 const SURVEY_ROUNDS: u8 = 4;
@@ -267,6 +269,26 @@ impl Peers {
         for &node in in_turn.take(2) {
             self.channel.hail(node);
             self.recalled = node;
+        }
+    }
+
+    /// Strain must not slow the probes that keep reads right: those of a holder, of a member that has been asked what it holds, and
+    /// of one that this node could not tell. Call at each beat.
+    pub(in crate::serve) fn hail_for_reads(&mut self, is_untold: impl Fn(NodeId) -> bool) {
+        if !self.is_strained() {
+            return;
+        }
+        let [shortest, longest] = HAIL_PAUSE;
+        for &node in &self.silent {
+            let peer = self.records.get_mut(&node).expect("it has been judged");
+            if self.now >= peer.next_hail
+                && (peer.called.is_some() || self.holders.has(node) || is_untold(node))
+            {
+                // Those that fell silent together are not to be probed together for ever.
+                let lot = u32::from((node.0 ^ self.me.0) as u8);
+                peer.next_hail = self.now + shortest + (longest - shortest) * lot / 256;
+                self.channel.hail(node);
+            }
         }
     }
 

@@ -3,6 +3,8 @@
 //! A holder tells each member once, and passes over one that is silent. So a node **calls the roll** when it starts or has
 //! been paused, and reads nothing until every member has answered or is silent. It also asks each member that it hears of later.
 
+use std::collections::BTreeSet;
+
 use cartwheel_channel::HANDFUL;
 use cartwheel_ring::NodeId;
 
@@ -11,6 +13,9 @@ use crate::Time;
 use crate::message::Id;
 use crate::serve::{Request, Tag};
 use crate::timing::serve::{LIST_SETTLES, LIST_SETTLES_PER_FOUNDER};
+
+/// Beyond this many the silent are forgotten. If none is, a further one counts only once it is listed.
+const MAX_UNLISTED: usize = 256;
 
 impl Peers {
     pub fn call_roll(&mut self, id: Id, members: &[NodeId]) {
@@ -22,6 +27,7 @@ impl Peers {
     /// The member list has news of a member that is present, and that was not if it `is_stranger`. A node that
     /// `is_new_here` is still finding out who the members are.
     pub fn meet(&mut self, node: NodeId, is_stranger: bool, is_new_here: bool) {
+        self.unlisted.remove(&node);
         let is_stranger = is_stranger && node != self.me;
         if is_stranger && (is_new_here || self.now < self.list_grows_until) {
             let for_size =
@@ -36,6 +42,20 @@ impl Peers {
         } else if is_stranger {
             self.call(node);
         }
+    }
+
+    /// A node has spoken on the channel, and gossip has yet to bring news of its join. It may read and hold like any member.
+    pub fn note_unlisted(&mut self, node: NodeId) {
+        if self.unlisted.len() == MAX_UNLISTED && !self.unlisted.contains(&node) {
+            self.unlisted.retain(|it| !self.silent.contains(it));
+        }
+        if self.unlisted.len() < MAX_UNLISTED && node != self.me {
+            self.unlisted.insert(node);
+        }
+    }
+
+    pub fn unlisted(&self) -> &BTreeSet<NodeId> {
+        &self.unlisted
     }
 
     /// Whether this is a new node of a large cluster, whose ring is still changing. Under each such ring a write would make more holders.
@@ -110,6 +130,7 @@ impl Peers {
     }
 
     pub(super) fn strike_off_roll(&mut self, node: NodeId) {
+        self.unlisted.remove(&node);
         self.unheard.remove(&node);
         self.following.awaited.remove(&node);
         self.record(node).called = None;

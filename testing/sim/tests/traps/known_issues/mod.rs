@@ -6,8 +6,10 @@
 mod bounds;
 mod changes;
 mod leases;
+mod load;
 mod refusals;
 mod refused_sets;
+mod replaced;
 mod reverts;
 mod stale_reads;
 mod unavoidable;
