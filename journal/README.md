@@ -170,6 +170,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [The tests that changed with the data path](review-of-changed-tests.md): a review of which are less strict, and whether the design allows it.
 - [The tests that changed for format 6](review-of-tests-for-format-6.md): which are less strict, and why nine planted bugs were no longer caught.
 - [The last tests that changed for 0.2](review-of-tests-for-0-2.md): the search and two planted bugs prove less, and two bugs in deadlines that a checkout missed.
+- [The last tests that changed for format 7](review-of-tests-for-format-7.md): one rule of the checker excuses an open bug, and the rest are as strict or were wrong.
 - [Bugs](bugs.md): every bug found, and the method that found it.
 
 ## Speed and scale
