@@ -440,6 +440,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A node that was cut off refused late](bug-late-refusal.md) (fixed in part): a node that hears nobody asks everybody, but waits longer after a slow pong. A fix for that refused writes on slow links, and was undone.
 - [A strained node was slow to find a holder or reader that had come back](bug-strain-hides-a-return.md) (fixed): the probes that reads need keep their pace.
 - [A read missed a degraded write if one end had not heard of the other's join](bug-reads-miss-a-joiner.md) (fixed): whoever speaks on the channel is told and asked.
+- [`status --wait` said "Failing" of a settled cluster](bug-status-counts-past-refusals.md) (fixed): it waits for past refusals to stop counting.
 - [Showing the open bugs of load and delay](showing-open-bugs.md): a test for each, and the two that no run shows.
 - [A large cluster did not settle across a link that stayed full](bug-upkeep-keeps-a-link-full.md) (fixed in part): hints were put off for ever, pings bred, and upkeep ignored the link.
 - [A new owner listed its rows to the other owners](bug-new-owner-lists-its-rows.md) (fixed).

@@ -22,6 +22,12 @@ Each figure is from one simulated run.
 | A refill stays at the floor | 60 MB take 4 s with a raised floor | 114 s | 9 s, the pace of 50 GB in two hours |
 | A replaced process is slow to exit | 2 s after a heal | Up to 10 s if every member has moved | 5 s, chosen |
 
+Three more are counts, outside the simulator:
+
+- On a path that drops large TCP packets, the link is reset before the first large message arrives.
+- A pipeline of 20 adds to one key makes one write. One of 5,000 made ten in a row, and the next key's reply waited for them.
+- 2,000 connections are let in and use their allowance, which is twice a budget of 32 MiB. The test does not wait the 2 s after which stalled ones would be closed.
+
 The simulator charges for events and for the bytes of messages. So the tests of busy nodes, the rejoin and large carts show those symptoms, but do not prove that real machines had the same cause.
 No test covers a flood that shares a token, or the processor time of idempotency keys.
 

@@ -18,6 +18,8 @@ const MOST_LISTED: usize = 12;
 /// In a large, busy cluster some node always holds a passing hint. After this long, `--wait` overlooks
 /// the hints of a node that it has seen settled: they are newer than whatever is being waited out.
 const STRICTNESS: Duration = Duration::from_secs(10);
+/// Refusals make a cluster "failing" for a few seconds after the last. Those that outlast this are still going on, and are shown.
+const REFUSALS_FADE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Status {
@@ -71,7 +73,11 @@ impl Status {
                 if !self.wait {
                     Progress::Done
                 } else if is_settled {
-                    compare_owners(client, *settled_at.get_or_insert_with(Instant::now))
+                    let settled_at = *settled_at.get_or_insert_with(Instant::now);
+                    match overview.health.level {
+                        Level::Failing if settled_at.elapsed() < REFUSALS_FADE => Progress::Working,
+                        _ => compare_owners(client, settled_at),
+                    }
                 } else {
                     Progress::Working
                 }

@@ -26,7 +26,7 @@ const MAX_WAITING_ASIDES: usize = 1024;
 /// What an operator is told about a node that [is rejected](Handle::is_rejected).
 pub const REJECTED: &str = "a peer is listening, but none on another machine talks to this node. Most likely they reject it: compare its \
     cluster file, keys and version with theirs, and read their logs. If they were restored from a backup and this node is new, \
-    restart it with --restored-as and keep its data. Otherwise UDP is blocked";
+    restart it with --restored-as and keep its data. Otherwise UDP is blocked, or the machines are overloaded";
 
 /// Cheap to clone, and usable from any thread.
 #[derive(Clone)]

@@ -314,7 +314,7 @@ impl Control {
             tracing::warn!(
                 %peer,
                 times,
-                "a peer answers no handshake, and is unreachable: it is down or cut off, it refuses this node's \
+                "a peer answers no handshake, and is unreachable: it is down, overloaded or cut off, it refuses this node's \
                  cluster file or credential, or the path does not carry UDP packets of 576 bytes"
             );
         }

@@ -526,3 +526,34 @@ pub(super) mod tests {
         assert_eq!(open(&connect("operator", Role::Admin, 200)), 90 / 8);
     }
 }
+
+#[cfg(test)]
+mod known_issues {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// Each connection that is let in uses its allowance, for which it never waits.
+    #[test]
+    #[should_panic = "the connections hold more than the budget"]
+    fn connections_hold_no_more_than_the_budget() {
+        const BUDGET: usize = 32 << 20;
+        let [control, held] = [1000, 2000].map(|connections| {
+            let capacity = Capacity::new(10_000, 1 << 20);
+            let limits = Arc::new(Limits::new(BUDGET, capacity, Duration::from_secs(30)));
+            let connect = |_| {
+                let slot = limits
+                    .accept(Protocol::Http, [127, 0, 0, 1].into(), Credential::ANYONE)
+                    .ok()?;
+                slot.client
+                    .count_buffers(crate::limits::memory::ALLOWANCE_BYTES);
+                limits.count_buffers(&limits.table());
+                Some(slot)
+            };
+            let _open = Vec::from_iter((0..connections).filter_map(connect));
+            limits.buffers.clients.load(Relaxed)
+        });
+        assert!((1..=BUDGET).contains(&control));
+        assert!(held <= BUDGET, "the connections hold more than the budget");
+    }
+}

@@ -25,3 +25,31 @@ fn a_command_does_not_wait_for_the_reply_to_another_keys() -> Result<()> {
     assert!(redis.receive().is_err(), "they ran only after the scan");
     Ok(())
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Each batch makes one write, and begins only when the one before is saved. The last reply waits for them all.
+    #[test]
+    #[should_panic = "the last reply has waited for"]
+    fn a_hot_carts_pipeline_holds_up_its_connection_for_at_most_two_writes() {
+        crate::known_issues::run(|| {
+            let cluster = crate::one_node(&[])?;
+            let writes = || cluster.client(NODE).metric("cartwheel_writes_total", &[]);
+            let batches = |adds: usize| -> Result<f64> {
+                let (before, mut redis) = (writes()?, redis(&cluster)?);
+                redis.send(("HINCRBY hot mug 1\r\n".repeat(adds) + "HLEN other\r\n").as_bytes())?;
+                (0..adds).try_for_each(|_| redis.receive().map(drop))?;
+                ensure!(redis.receive()?.to_string() == ":0");
+                Ok(writes()? - before)
+            };
+            assert_eq!(batches(20)?, 1.0);
+            let batches = batches(5000)?;
+            assert!(
+                batches <= 2.0,
+                "the last reply has waited for {batches} writes"
+            );
+            Ok(())
+        });
+    }
+}

@@ -132,3 +132,16 @@ fn one_command_admits_all_the_nodes_of_a_machine_or_none() -> Result<()> {
     assert_eq!(fs::read_dir(&folder)?.count(), 1);
     Ok(())
 }
+
+/// The rate of refusals covers the last four seconds.
+#[test]
+fn status_waits_until_past_refusals_no_longer_count() -> Result<()> {
+    let mut cluster = Cluster::start(spec(1))?;
+    cluster.cut_off(&["west-1"])?;
+    let strict = cluster.client("east-1").cart("k?r=3&strict=true")?;
+    ensure!(strict.json().is_err());
+    cluster.heal()?;
+    let status = cartwheel(&cluster, "status --wait").text()?;
+    assert!(!status.contains("being refused"), "{status}");
+    Ok(())
+}

@@ -253,3 +253,44 @@ async fn large_messages_cross_a_path_that_drops_large_tcp_packets() {
         std::mem::swap(&mut a, &mut b);
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The link must first time out, which takes three seconds.
+    #[tokio::test]
+    #[should_panic = "the link was reset"]
+    async fn the_first_large_message_crosses_a_path_that_drops_large_tcp_packets() {
+        assert!(arrives_without_a_reset(None).await);
+        assert!(
+            arrives_without_a_reset(Some(556)).await,
+            "the link was reset"
+        );
+    }
+
+    async fn arrives_without_a_reset(largest_segment: Option<u32>) -> bool {
+        let (mut a, mut b) = pair().await;
+        for node in [&a, &b] {
+            node.way().largest_segment = largest_segment;
+        }
+        a.reaches(&mut b).await;
+        let (message, deadline, resets) = (
+            vec![7; 4 << 10],
+            Instant::now() + LONG_ENOUGH,
+            a.resets.len(),
+        );
+        a.send(b.id, Traffic::Request, &message);
+        while a.resets.len() == resets {
+            assert!(Instant::now() < deadline, "the message never arrives");
+            a.send(b.id, Traffic::Gossip, b"ping");
+            b.send(a.id, Traffic::Gossip, b"ping");
+            a.turn().await;
+            b.turn().await;
+            if b.received.drain(..).any(|it| it.bytes == message) {
+                return true;
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+        false
+    }
+}
