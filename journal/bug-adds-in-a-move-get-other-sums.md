@@ -19,6 +19,7 @@ In its first 300 seeds, 39 had a wrong answer that the metric missed, 51 more ha
 | An add with no report that went round again was recounted from its second turn | From its first, like one with a report |
 | A turn that was lost in a write's first round was counted only if the second lost one too | It is counted at once |
 | An edit's dates counted as endings, so the sift gave up | They do not |
+| When the other owners changed, a keeper sent them its writes by age and not by turn. If it was not fit to report, an add then missed the write before it. A second search, on slow machines, found that in one seed of 2,000 | Such a keeper adds its unfinished writes to the replicas' reports |
 
 With the first fix alone, 41 of 480 seeds had a wrong answer that the metric missed, and with the second 29. With all, none of 4,000 has a wrong answer, and 7 have a nil, which the metric counts.
 

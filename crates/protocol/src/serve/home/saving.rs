@@ -10,6 +10,7 @@ use super::lessees::{Lessees, Tardy};
 use super::sequels::Sequels;
 use crate::expiry::{self, Belief};
 use crate::message::Id;
+use crate::readiness::Readiness;
 use crate::report::{ReportWanted, report};
 use crate::serve::peers::ORDINARY_BYTES;
 use crate::serve::route::{Route, is_delayed};
@@ -29,6 +30,9 @@ const MAX_BYTES: usize = 256 << 20;
 pub(in crate::serve) struct Saving {
     writes: Map<Id, Box<Write>>,
     bytes: usize,
+    /// For each key on which this owner cannot report, how many of the writes have had turns, and their merge. Their `Store`s
+    /// may be sent in another order, so a replica's report may lack them.
+    ahead: Map<Key, (usize, Row)>,
     shared: Shared,
 }
 
@@ -55,6 +59,8 @@ struct Write {
     copies: Copies,
     lessees: Lessees,
     takes_turn: bool,
+    /// It is counted in [`Saving::ahead`].
+    is_ahead: bool,
     rounds: u16,
     /// The entry has been told that the write is stranded, and whether that was for a cut.
     stranded: Option<bool>,
@@ -98,14 +104,25 @@ impl Saving {
         let report = (!reported.is_empty()).then(|| {
             // If its own copy cannot be read just now, the replicas' reports will do.
             findings.known = report(turn, key, &reported, &row).ok().flatten();
-            let known = (findings.known.clone())
-                .unwrap_or_else(|| row.only_fields(reported.iter().map(|it| &it[..])));
+            let known = findings.known.clone().unwrap_or_else(|| {
+                let own = row.only_fields(reported.iter().map(|it| &it[..]));
+                match self.ahead.get(key) {
+                    Some((_, earlier)) => tally::after(&own, earlier, &reported),
+                    None => own,
+                }
+            });
             let wanted = ReportWanted {
                 fields: reported,
                 known: turn.store.digest_of(key, &known.encode()),
             };
             (wanted, known)
         });
+        let state = turn.partitions.of(partition);
+        let is_ahead = takes_turn && state.is_owner && state.readiness == Readiness::WriteOnly;
+        if is_ahead {
+            let (count, earlier) = self.ahead.entry(key.clone()).or_default();
+            (*count, *earlier) = (*count + 1, earlier.merge(&row));
+        }
         let sequels = &mut self.shared.sequels;
         match report.as_ref().filter(|_| findings.known.is_none()) {
             Some((wanted, _)) => {
@@ -152,6 +169,7 @@ impl Saving {
             copies: Copies::new(turn, turn.view.ring().owners(partition), w),
             lessees: Lessees::default(),
             takes_turn,
+            is_ahead,
             rounds: 0,
             stranded: None,
             report,
@@ -262,6 +280,12 @@ impl Saving {
     fn end(&mut self, turn: &mut Turn, id: Id) {
         let write = self.writes.remove(&id).expect("the caller has found it");
         self.bytes -= write.bytes;
+        let key = &write.delta.parcel.key;
+        match self.ahead.get_mut(key).filter(|_| write.is_ahead) {
+            Some((1, _)) => _ = self.ahead.remove(key),
+            Some((count, _)) => *count -= 1,
+            None => {}
+        }
         for target in &write.copies.targets {
             turn.peers.stop_waiting(target.node, write.waiter);
         }

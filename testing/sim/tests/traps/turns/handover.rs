@@ -173,3 +173,86 @@ fn commands_take_turns_while_all_the_owners_of_their_key_change() {
         assert!(shop.is_one_redis(), "seed {seed}: {:?}", shop.calls);
     }
 }
+
+/// In one of them, a new keeper sends an add to the other owners before the `DEL` that it followed.
+#[test]
+fn on_slow_machines_every_wrong_answer_is_counted_as_a_lost_turn() {
+    for seed in 300..400 {
+        let mut shop = race_on_slow_machines(seed);
+        let is_right = shop.is_one_redis() || shop.cluster.counters().get("turns_lost") > 0;
+        assert!(is_right, "seed {seed}: {:?}", shop.calls);
+    }
+}
+
+/// An owner restarts if the seed is even, and otherwise nodes come and go. Disks are slow, and stalls can outlast a turn.
+fn race_on_slow_machines(seed: u64) -> Shop {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let mut shop = Shop::of(Shape {
+        audit: false,
+        partitions: 8,
+        nodes_per_dc: 4,
+        ..Shape::default()
+    });
+    shop.turn_to(&format!("k{seed}"));
+    (shop.is_changing, shop.allows_nil) = (true, true);
+    if rng.bool() {
+        shop.send(0, &[Add(0)]);
+        shop.wait();
+    }
+    let owners = shop.cluster.owners_at(shop.entries[0], &shop.key);
+    let keeper = shop.entries.remove(0);
+    let victim = if rng.bool() {
+        keeper
+    } else {
+        rng.choice(owners.clone()).unwrap()
+    };
+    let mut moments = Vec::from_iter((0..6).map(|_| rng.i32(-8..16)));
+    if seed.is_multiple_of(2) {
+        moments.truncate(2);
+        moments.sort();
+    }
+    let longest = rng.choice([3, 15, 40, 120, 250]).unwrap();
+    for h in 0..12 {
+        if rng.u8(..3) == 0 {
+            shop.cluster.slow_disk(h, millis(rng.u64(1..200)));
+        }
+    }
+    for step in -8..16 {
+        for change in (0..moments.len()).filter(|it| moments[*it] == step) {
+            if seed.is_multiple_of(2) {
+                if change == 0 {
+                    shop.cluster.kill(victim)
+                } else {
+                    shop.cluster.start(victim)
+                };
+                continue;
+            }
+            match owners.get(change) {
+                _ if rng.u8(..4) == 0 => {}
+                Some(&owner) => _ = shop.cluster.leave(owner, shop.entries[rng.usize(..3)]),
+                None => _ = shop.cluster.join(change % 3),
+            }
+        }
+        if step < 0 {
+            shop.run_for(millis(rng.u64(..200)));
+            continue;
+        }
+        let job = if rng.bool() {
+            vec![Add(0)]
+        } else {
+            any_job(&mut rng)
+        };
+        shop.send(rng.usize(..3), &job);
+        let busy = Vec::from_iter(
+            shop.cluster
+                .hosts()
+                .filter(|it| shop.cluster.is_awake(*it) && rng.u8(..4) == 0),
+        );
+        busy.iter().for_each(|it| shop.cluster.pause(*it));
+        shop.run_for(millis(rng.u64(..longest)));
+        busy.iter().for_each(|it| shop.cluster.resume(*it));
+        shop.run_for(millis(rng.u64(..5)));
+    }
+    shop.run_for(seconds(4));
+    shop
+}
