@@ -360,7 +360,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A line that was saved for later and moved back expired](bug-line-moved-back-expires.md) (fixed): the deadline of the emptied cart was only idle.
 - [An add expired with a guest's cart that a login had emptied](bug-add-expires-after-a-login.md) (fixed): a merge left the deadline live.
 - [An add beside a login expired, and a checkout beside one sold a line twice](bug-requests-race-with-a-merge.md) (partly fixed): a merge took no turn.
-- [A checkout got lines that a merge was moving](bug-checkout-gets-moving-lines.md) (mostly fixed): it waits, or the sale is followed.
+- [A checkout got lines that a merge was moving](bug-checkout-gets-moving-lines.md) (partly fixed): it now waits. Taking sold lines back lost some.
 - [Edits during a merge were miscounted, or got the wrong deadline](bug-edits-during-a-merge.md) (fixed): it moved only what its first read had shown.
 - [Lines expired from a cart that showed no deadline](bug-deadline-that-no-read-shows.md) (fixed): reads went by the latest birth.
 - [A checkout in a split undid a renewal](bug-degraded-read-spares-a-void-deadline.md) (fixed): old drops could not be told from new.

@@ -24,7 +24,6 @@ mod receiver;
 pub use receiver::Receiver;
 
 use crate::encoding::{Malformed, put, take};
-use crate::graft::images_among;
 use crate::labels::Kind;
 use crate::moves::{Move, Moves, Notes, among, meet, stubs};
 use crate::row::{DEAD, Run};
@@ -388,8 +387,6 @@ impl Attempt {
                 let surplus = surplus.without(&self.gone_on(cart, &dots, &surplus));
                 graft.push(surplus.without(&self.not_followed(claim, stored)));
             }
-            let sold = images_among(&self.guest, &stored.sold(&claim.dots), &claim.brought);
-            graft.push(Row::killing(sold).without(&brought).without(&dead));
             clearing.extend([Row::killing([*dot]), claim.dots.without(&moved)]);
         }
         let leaving = lines.before(&self.staying(cart, lines, ours));
@@ -436,10 +433,6 @@ impl Row {
     pub fn claimed(&self) -> Self {
         Self::merge_all(&mut Vec::from_iter(claims_in(self).map(|it| it.claim.dots)))
     }
-}
-
-pub fn is_claim(field: &[u8]) -> bool {
-    field == CLAIMS
 }
 
 fn is_movable(field: &[u8]) -> bool {

@@ -12,7 +12,7 @@
 //!
 //! **A guest that has been emptied gives nothing back.** A shop may clear the guest's cart after the login, and no node can tell that
 //! from a clear that came first. So once the row [shows an emptying](Moves::was_emptied) that a merge did not know of, the shopper keeps
-//! every line of that merge which has ended, whatever ended it, unless it was [sold](sales).
+//! every line of that merge which has ended, whatever ended it.
 //!
 //! **Nor does an edit that comes after the merge**, with a context from before it. A replica that has the move stores such a write only
 //! together with the dots that [spare](Moves::sparing) the shopper's units. One that may meet no such replica saves its [date](dates).
@@ -29,7 +29,6 @@
 mod dates;
 mod doubles;
 mod record;
-mod sales;
 mod shortfall;
 
 pub(crate) use dates::date;
@@ -219,8 +218,7 @@ impl<'a> Moves<'a> {
             }
             let live = self.guest.live_runs().take_while(|_| !staying.is_empty());
             let live = live.flat_map(|(label, span)| images(&it.guest, label, span));
-            let sold = images_among(&it.guest, &self.guest.sold(&it.dots), &it.brought);
-            staying.seen().without(&Row::killing(live.chain(sold)))
+            staying.seen().without(&Row::killing(live))
         });
         Row::merge_all(&mut Vec::from_iter(kept))
     }
@@ -393,7 +391,7 @@ fn given_but_for(kind: &str, moves: &[&Move], dead: &Row) -> Row {
 }
 
 /// The dots that say how far these have been taken back from a cart. Two carts can have the same dots of a graft.
-pub(crate) fn stub(kind: &str, cart: &[u8], span: Span) -> Span {
+fn stub(kind: &str, cart: &[u8], span: Span) -> Span {
     let actor = derived_actor(kind, cart, span.lane.actor().lane(0).0, None);
     Span {
         lane: actor.lane(span.lane.number()),
@@ -403,14 +401,6 @@ pub(crate) fn stub(kind: &str, cart: &[u8], span: Span) -> Span {
 
 pub(crate) fn stubs(kind: &str, cart: &[u8], dots: &Row) -> Row {
     Row::killing(dots.spans().map(|span| stub(kind, cart, span)))
-}
-
-/// Those of some dots for which a row has a stub of this kind that names no cart, as dead.
-pub(crate) fn with_stubs(kind: &str, dots: &Row, row: &Row) -> Row {
-    let seen = Dots::from_iter(row.spans());
-    Row::killing(dots.spans().flat_map(|span @ Span { lane, .. }| {
-        (seen.within(stub(kind, &[], span))).map(move |it| Span { lane, ..it })
-    }))
 }
 
 fn union<'a>(rows: impl Iterator<Item = &'a Row>) -> Row {

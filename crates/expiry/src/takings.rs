@@ -13,9 +13,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cartwheel_causal::{
-    Assignment, Change, MOVES_FIELD, Row, Sign, Span, TAKINGS_FIELD, Timestamp,
-};
+use cartwheel_causal::{Assignment, Change, MOVES_FIELD, Row, Span, TAKINGS_FIELD, Timestamp};
 
 use super::records::later;
 use super::timeline::common;
@@ -81,13 +79,7 @@ impl<'a> Taking<'a> {
 
     /// The lines that any of these attempts has taken, and the dots of those that not all of them have.
     fn compare(cart: &'a Row, attempts: &[Self]) -> (Row, Row) {
-        // A line that was sold as it moved does not stay in the other cart.
-        let each = Vec::from_iter(attempts.iter().map(Self::row).map(|row| {
-            match cart.sold(&row.hidden_by_moves().unwrap_or_default()) {
-                none if none.is_empty() => row,
-                sold => row.before(&sold).stamped_as_in(&row),
-            }
-        }));
+        let each = Vec::from_iter(attempts.iter().map(Self::row));
         let twins = Self::all_in(cart).filter(|it| it.request == TWINS);
         let rows = twins.map(|it| it.row()).chain(each.iter().cloned());
         let all = Row::merge_all(&mut Vec::from_iter(rows));
@@ -113,16 +105,6 @@ impl<'a> Taking<'a> {
         }
         let surplus = common(&twins.without(&due), cart).seen();
         Some(due.merge(&surplus)).filter(|it| !cart.covers(it))
-    }
-
-    /// The delta that tells the cart's merges of the lines that checkouts got before they could see a claim, unless it has that already.
-    /// A split leaves flags, and the shopper then keeps her lines, as after any emptying.
-    pub fn noting_sales(cart: &'a Row) -> Option<Row> {
-        let all = Row::merge_all(&mut Vec::from_iter(Self::all_in(cart).map(|it| it.row())));
-        let flags = Sign::Flag.all_in(cart);
-        let has_no_flag = |it: &Span| !flags.covers(&Sign::Flag.on(&Row::killing([*it])));
-        let taken = Row::killing(all.live_spans().filter(has_no_flag));
-        Some(cart.noting_sales(&taken)).filter(|it| !it.is_empty())
     }
 
     fn all_in(cart: &'a Row) -> impl Iterator<Item = Self> {
@@ -183,7 +165,7 @@ fn encode(request: &[u8; 16], lines: &Row, until: Timestamp) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
-    use cartwheel_causal::{Allocation, Attempt, Context, Lane, Plan, Step, details_of};
+    use cartwheel_causal::{Allocation, Context, Lane, Plan, details_of};
 
     use super::*;
     use crate::timeline::{Timeline, falls_due};
@@ -225,18 +207,6 @@ mod tests {
         let mug = Row::live(b"mug", dots(1, 1));
         let retry = Taking::beside_moves(&Row::default(), &mug.superseded_in(MOVES_FIELD));
         assert_eq!(Taking::putting_back(&after([&mug, &retry])), None);
-    }
-
-    #[test]
-    fn a_moved_line_is_put_back_if_its_sale_takes_it_from_the_other_cart() {
-        let mug = Row::live(b"mug", dots(1, 1));
-        let mut merge = Attempt::new(b"ada", b"guest", None, 7 << 40);
-        let Step::Claim(claim) = merge.next(&mug, &Row::default(), Timestamp(1)) else {
-            panic!("there is a mug to claim");
-        };
-        let retry = Taking::beside_moves(&Row::default(), &mug.superseded_in(MOVES_FIELD));
-        let cart = after([&mug, &retry]).merge(&claim.noting_sales(&mug));
-        assert_eq!(swept(&cart).quantity(b"mug"), 1);
     }
 
     #[test]

@@ -104,10 +104,9 @@ async fn take(
         tokio::time::sleep(PAUSE).await;
         found = reservation.read(store, read.clone()).await?;
     }
-    let level = store.handle.level().of_protocol();
     loop {
         client.ensure_present(&found.decoded)?;
-        let (lines, write) = removal(read.key.clone(), &found, request, clock::timestamp(), level);
+        let (lines, write) = removal(read.key.clone(), &found, request, clock::timestamp());
         let turn = place.turn(&found);
         match place.is_given_up() {
             Ok(is_out_of_turn) => found.degraded |= is_out_of_turn,

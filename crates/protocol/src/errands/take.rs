@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
-use cartwheel_causal::{Change, Context, Row, Timestamp, is_claim};
+use cartwheel_causal::{Change, Context, Row, Timestamp};
 use cartwheel_expiry::{DEADLINE, Taking, is_expiry_field};
 use cartwheel_ring::Key;
 
-use crate::{Edit, Found, Level, Write};
+use crate::{Edit, Found, Write};
 
 /// How long a checkout waits for a merge out of its cart, which may have stopped for good, and how long between its reads.
 pub const MERGES_PATIENCE: Duration = Duration::from_millis(750);
 pub const PAUSE: Duration = Duration::from_millis(20);
 
-/// Whether a merge is moving lines that the request would take. If it takes them even so, they leave the other cart only later.
+/// Whether a merge is moving lines that the request would take. If it takes them even so, they may also be in the other cart.
 pub fn meets_a_merge(found: &Found, request: &[u8; 16]) -> bool {
     let (cart, claimed) = (&*found.decoded, found.decoded.claimed());
     !found.degraded
@@ -23,13 +23,7 @@ pub fn meets_a_merge(found: &Found, request: &[u8; 16]) -> bool {
 /// The lines that are the request's, and the write that takes them. A retry writes again, since the first attempt may not have been saved.
 ///
 /// It is no clear. That would repeat another checkout's removal, without the record by which that one's retry gets its lines.
-pub fn removal(
-    key: Key,
-    found: &Found,
-    request: &[u8; 16],
-    own_time: Timestamp,
-    level: Level,
-) -> (Row, Write) {
+pub fn removal(key: Key, found: &Found, request: &[u8; 16], own_time: Timestamp) -> (Row, Write) {
     let (cart, clocks) = (&*found.decoded, found.moment.clocks);
     let (lines, context, records) = match Taking::recall(cart, request) {
         Some((lines, records)) => {
@@ -37,11 +31,9 @@ pub fn removal(
             (lines, context, vec![records])
         }
         None => {
-            // A merge's retry needs its claim to take back what was sold.
-            let notes_sales = level >= Level::V12;
             let lines = cart.only_fields(
                 cart.fields_under(&[])
-                    .filter(|field| !(is_expiry_field(field) || notes_sales && is_claim(field))),
+                    .filter(|field| !is_expiry_field(field)),
             );
             let lines = lines.stamped_as_in(cart);
             let now = clocks.map_or(own_time, |it| it.latest);
@@ -53,12 +45,10 @@ pub fn removal(
             records.extend(cart.has_line(DEADLINE).then(|| Change::Remove {
                 field: DEADLINE.into(),
             }));
-            let mut ends =
-                clocks.map_or_else(Row::default, |it| Taking::in_the_way(cart, it.earliest));
-            if notes_sales {
-                ends = ends.merge(&cart.noting_sales(&Row::killing(lines.live_spans())));
-            }
-            records.extend((!ends.is_empty()).then(|| Change::Graft(ends.into())));
+            let spent = clocks
+                .map(|it| Taking::in_the_way(cart, it.earliest))
+                .filter(|it| !it.is_empty());
+            records.extend(spent.map(|it| Change::Graft(it.into())));
             (lines, found.context(), records)
         }
     };

@@ -143,10 +143,6 @@ fn sweep_moves(findings: &Findings) -> Option<Ending> {
     if made >= findings.horizon && age < RENEWAL_GRACE {
         return None;
     }
-    // Release 0.2.0, which saves no epitaphs, would not put such a line back.
-    if let Some(sales) = Taking::noting_sales(findings.row).filter(|_| findings.saves_epitaphs) {
-        return Some(Ending::merging(sales));
-    }
     let (mut first, mut parts) = (Vec::new(), Vec::new());
     for correction in moves.corrections() {
         first.extend(Key::from_bytes(&correction.cart).zip(Some(correction.taking)));

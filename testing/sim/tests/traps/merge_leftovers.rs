@@ -133,6 +133,22 @@ fn a_line_that_stayed_with_the_guest_moves_if_another_merge_has_counted_on_it() 
     }
 }
 
+#[test]
+fn a_line_that_stayed_with_the_guest_moves_although_the_removal_was_never_confirmed() {
+    let (mut cluster, [a, _, c]) = carts(2);
+    let write = Write {
+        context: Some(read(&mut cluster, c, ADA).context()),
+        ..Write::of(cart(ADA), Edit::Cart(vec![Change::Clear]))
+    };
+    cluster.isolate(&[c]);
+    let reply = cluster.ask_unrecorded(c, Request::Write(write));
+    assert!(!matches!(reply, Some(Reply::Saved(_))));
+    assert!(merge(&mut cluster, a, [GUEST, ADA], max()));
+    assert_eq!(in_the_end(&mut cluster), ["2 mug", ""]);
+    merge(&mut cluster, a, [GUEST, ADA], max());
+    assert_eq!(in_the_end(&mut cluster), ["", "2 mug"]);
+}
+
 mod known_issues {
     use super::*;
 

@@ -380,43 +380,40 @@ fn max_does_not_count_on_a_line_that_the_shopper_is_removing() {
 
 /// Says how many mugs it got.
 fn check_out(cluster: &mut Cluster, host: Host, found: &Found) -> u64 {
-    let (lines, write) = take::removal(cart(GUEST), found, &[7; 16], Timestamp(0), Level::NEWEST);
+    let (lines, write) = take::removal(cart(GUEST), found, &[7; 16], Timestamp(0));
     let reply = cluster.ask_unrecorded(host, Request::Write(write));
     assert!(matches!(reply, Some(Reply::Saved(_))), "{reply:?}");
     lines.quantity(b"mug")
 }
 
 #[test]
-fn a_line_that_a_checkout_gets_out_of_turn_does_not_stay_in_the_other_cart() {
-    for (step, reads_first) in (0..STEPS).flat_map(|step| [(step, false), (step, true)]) {
+fn a_checkout_in_another_data_center_waits_for_a_merge_or_comes_first() {
+    for step in 0..STEPS {
         let (mut cluster, [a, b, _]) = guest_with_mugs(Level::NEWEST);
-        let (first, mut sold) = (reads_first.then(|| read(&mut cluster, b, GUEST)), 0);
+        let mut sold = 0;
         merge_beside(&mut cluster, a, Terms::default(), step, |cluster| {
-            let found = first.unwrap_or_else(|| read(cluster, b, GUEST));
-            sold = check_out(cluster, b, &found);
+            let found = read(cluster, b, GUEST);
+            if !take::meets_a_merge(&found, &[7; 16]) {
+                sold = check_out(cluster, b, &found);
+            }
         });
-        cluster.run_for(seconds(30));
-        assert_eq!(
-            units(&mut cluster, b"mug"),
-            [0, 4 - sold],
-            "step {step}, {reads_first}"
-        );
+        assert!(!take::meets_a_merge(
+            &read(&mut cluster, b, GUEST),
+            &[7; 16]
+        ));
+        assert_eq!(units(&mut cluster, b"mug"), [0, 4 - sold], "step {step}");
     }
 }
 
+/// Its client may have had no answer, and another merge may have counted on the shopper's line.
 #[test]
-fn a_merges_retry_takes_back_what_a_checkout_has_got_meanwhile() {
-    for step in 0..STEPS {
-        let (mut cluster, [a, b, _]) = guest_with_mugs(Level::NEWEST);
-        let ([entry, _], login) = (neighbours(&cluster, b), login(Terms::default()));
-        run_beside(&mut cluster, entry, &login, step, |it| it.kill(entry));
-        cluster.heal();
-        let found = read(&mut cluster, a, GUEST);
-        let sold = check_out(&mut cluster, a, &found);
-        cluster.run_for(seconds(5));
-        run(&mut cluster, a, &login).unwrap();
-        assert_eq!(units(&mut cluster, b"mug"), [0, 4 - sold], "step {step}");
-    }
+fn a_checkout_that_is_stored_after_a_merge_takes_nothing_from_the_shopper() {
+    let (mut cluster, [a, b, _]) = guest_with_mugs(Level::NEWEST);
+    let found = read(&mut cluster, b, GUEST);
+    run(&mut cluster, a, &login(Terms::default())).unwrap();
+    check_out(&mut cluster, b, &found);
+    cluster.run_for(seconds(30));
+    assert_eq!(units(&mut cluster, b"mug"), [0, 4]);
 }
 
 /// The merge's node hears no answer to one of its requests, and so makes no second round of it.
