@@ -17,4 +17,4 @@ A repeat that does give a lifetime gives it only to the carts that it can see. T
 **What is left.** A side that has never seen the first attempt takes a retry for a new write. A retry that only removes, or whose home has missed the first attempt, still lengthens a deadline, since it cannot be told from a first request without risking an early expiry or a further read.
 
 **Tests.** `a_retry_beyond_a_cut_gives_no_deadline_to_the_next_cart` and `a_retry_with_expires_in_lengthens_no_deadline_that_followed_its_first_attempt` fail without the fix.
-`a_retried_removal_with_expires_in_lengthens_no_later_deadline` is expected to fail.
+`a_retried_removal_with_expires_in_lengthens_no_later_deadline` is expected to fail. So is `the_retry_of_an_add_that_has_been_removed_lengthens_no_later_deadline`, which independent testing of the fix by a model found: a line that is gone has no stamp to show that it came before the deadline. No cure was tried.

@@ -402,4 +402,21 @@ mod known_issues {
         assert_eq!(statuses[0], 200);
         assert_eq!(statuses[1], 422, "it passed for a retry");
     }
+
+    #[test]
+    #[should_panic = "the retry has moved the deadline"]
+    fn the_retry_of_an_add_that_has_been_removed_lengthens_no_later_deadline() {
+        crate::known_issues::run(|| {
+            let cluster = one_node(&[])?;
+            let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
+            redis.call("HSET ada hat 1")?;
+            post_keyed(http, "ada", &add_for(90_000))?;
+            ensure!(redis.say("HDEL ada mug")? == ":1");
+            ensure!(redis.say("EXPIRE ada 1000")? == ":1");
+            post_keyed(http, "ada", &add_for(90_000))?;
+            let left: i64 = redis.say("TTL ada")?[1..].parse()?;
+            assert!(left <= 1000, "the retry has moved the deadline");
+            Ok(())
+        });
+    }
 }

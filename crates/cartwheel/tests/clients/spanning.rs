@@ -494,4 +494,57 @@ mod known_issues {
             Ok(())
         });
     }
+
+    /// `send_and_close` is given a connection, a move to send on it, and a way to ask whether its first key has been written.
+    /// A try in which the close comes too early or too late proves nothing.
+    fn close_during_moves(
+        send_and_close: impl Fn(Redis, &[u8], &mut dyn FnMut() -> Result<bool>) -> Result<()>,
+    ) {
+        crate::known_issues::run(|| {
+            let mut cluster = three_nodes()?;
+            cluster.slow_down(&[NODE], Duration::from_millis(100))?;
+            let mut reader = Redis::connect(cluster.node("west-1").redis_addr)?;
+            for key in 0..30 {
+                let [from, to] = ["from", "to"].map(|it| format!("{{t}}{it}{key}"));
+                reader.say(&format!("HSET {from} mug 1"))?;
+                let mut has_mug =
+                    |key: &str| anyhow::Ok(reader.say(&format!("HEXISTS {key} mug"))? == ":1");
+                let transaction =
+                    format!("MULTI\r\nHINCRBY {to} mug 1\r\nHDEL {from} mug\r\nEXEC\r\n");
+                send_and_close(redis(&cluster)?, transaction.as_bytes(), &mut || {
+                    has_mug(&to)
+                })?;
+                thread::sleep(Duration::from_secs(3));
+                assert!(
+                    !(has_mug(&to)? && has_mug(&from)?),
+                    "the mug is in both carts"
+                );
+            }
+            Ok(())
+        });
+    }
+
+    #[test]
+    #[should_panic = "the mug is in both carts"]
+    fn a_move_that_watches_nothing_is_not_split_by_a_reset() {
+        close_during_moves(|mut mover, transaction, is_half_done| {
+            mover.send(transaction)?;
+            let began = Instant::now();
+            while !is_half_done()? && began.elapsed() < Duration::from_secs(10) {}
+            Ok(socket2::SockRef::from(mover.0.get_ref()).set_linger(Some(Duration::ZERO))?)
+        });
+    }
+
+    #[test]
+    #[should_panic = "the mug is in both carts"]
+    fn a_move_that_watches_nothing_is_not_split_by_a_close_before_its_first_write() {
+        close_during_moves(|mut mover, transaction, _| {
+            // Corked, so that the commands and the end of the stream arrive together.
+            socket2::SockRef::from(mover.0.get_ref()).set_tcp_cork(true)?;
+            mover.send(transaction)?;
+            mover.0.get_ref().shutdown(Shutdown::Write)?;
+            while mover.receive().is_ok() {}
+            Ok(())
+        });
+    }
 }
