@@ -498,6 +498,22 @@ mod known_issues {
     }
 
     #[test]
+    #[should_panic = "the pen never expires"]
+    fn an_add_in_another_data_center_keeps_the_deadline_that_it_was_shown_during_a_merge() {
+        for_each_race(|cluster, [merger, adder], step| {
+            let mut had_one = false;
+            merge_beside(cluster, merger, Terms::default(), step, |cluster| {
+                begin(cluster, adder, in_turn(GUEST, vec![adding("pen", 1)]));
+                let guest = read(cluster, adder, GUEST).decoded;
+                had_one = guest.has_line(b"pen") && Deadline::of(&guest).is_some();
+            });
+            cluster.run_for(seconds(15));
+            let stays = shown(cluster, adder, GUEST) == "1 pen";
+            assert!(!(had_one && stays), "the pen never expires");
+        });
+    }
+
+    #[test]
     #[should_panic = "sold mugs show in the other cart"]
     fn a_checkout_gets_no_line_that_a_merge_is_moving() {
         let (mut cluster, [a, b, _]) = guest_with_mugs(Level::NEWEST);
