@@ -30,6 +30,7 @@ The first story used the thin link of the earlier fix, and missed the write in o
 ## Cost
 
 While there are holders, a full link carries more probes. Thirty nodes still settle across 8 kB/s.
+The 120 nodes of seed 1000000000006 did not settle in the one run with this fix. That seed [has gone both ways before](bug-upkeep-keeps-a-link-full.md#what-is-left), and we did not find out whether these probes decided it.
 
 ## Tests
 
