@@ -296,6 +296,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A read beside an unawaited `CART.ADD` showed it too early](bug-read-shows-own-add-too-early.md) (fixed): such a read is made again.
 - [No node gives turns beside a full disk, or in a data center with no partitions](bug-no-node-gives-turns.md) (open): only an owner that can merge gives them.
 - [An add that is removed at once can answer nil](bug-removed-add-answers-nil.md) (open): the read of its line comes too late.
+- [A retry with `expires_in` took the deadline from its cart](bug-retry-drops-a-deadline.md) (fixed): saving it again made it look late.
 - [A slow write can split a watched move](bug-slow-write-splits-a-move.md) (open): the second key is held for less time than the first may take to save.
 - [Two shortcuts let a read pass over a holder](bug-reads-pass-over-a-holder.md) (fixed): both are deleted.
 - [A gap in the change log let an old disk vote](bug-gap-in-the-change-log.md) (fixed): a dropped range now takes the batch's own entries.

@@ -282,9 +282,17 @@ async fn keep_deadline(
         expires_at: now_of(found).expiry_of(Deadline::of(row)),
         ..DeadlineReceipt::of_no_change(found)
     };
-    if Attempts::of(&repeat.delta, row).precede_the_deadline(row) {
-        let deadlines = row.only_fields([DEADLINE_FIELD].into_iter());
-        let again = Change::Graft(deadlines.without(&deadlines.dead()).into());
+    let deadlines = row.only_fields([DEADLINE_FIELD].into_iter());
+    let (deadlines, lines) = (deadlines.without(&deadlines.dead()), lines_of(row));
+    // A deadline that is saved once its lines have all ended is taken for that of an emptied cart, and spares the later ones.
+    let has_a_line = |dot| {
+        let others = deadlines.without(&Row::killing([dot]));
+        Deadline::was_given_after(&deadlines.without(&others), &lines, None)
+    };
+    if Attempts::of(&repeat.delta, row).precede_the_deadline(row)
+        && deadlines.live_spans().all(has_a_line)
+    {
+        let again = Change::Graft(deadlines.into());
         let write = Write::of(key.clone(), Edit::Cart(vec![again]));
         let mut saved = store.write(reservation.client(), write).await?;
         saved.token = repeat.token.and_token(&saved.token);

@@ -202,6 +202,19 @@ fn add_for(seconds: u32) -> Value {
 }
 
 #[test]
+fn a_retry_with_expires_in_whose_line_is_gone_leaves_the_cart_its_deadline() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
+    let deadline = post_keyed(http, "a", &add_for(90_000))?["expires_at"].take();
+    assert!(deadline.is_u64());
+    assert_eq!(redis.say("HINCRBY a pen 1")?, ":1");
+    assert_eq!(redis.say("HDEL a mug")?, ":1");
+    post_keyed(http, "a", &add_for(90_000))?;
+    assert_eq!(http.cart("a")?.json()?["expires_at"], deadline);
+    Ok(())
+}
+
+#[test]
 fn a_retry_with_expires_in_lengthens_no_deadline_that_followed_its_first_attempt() -> Result<()> {
     let cluster = one_node(&[])?;
     let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
