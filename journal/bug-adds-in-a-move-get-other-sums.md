@@ -13,7 +13,7 @@ In its first 300 seeds, 39 had a wrong answer that the metric missed, 51 more ha
 
 | Cause | Now |
 |---|---|
-| A keeper handed over once its writes were saved. An add that had yet to read its line then found the successor's writes, which its own keeper could not sift out | The keeper first asks each entry that has lately sent it an add whether all are answered. If it passes over a late one, it sifts no more, and that entry counts a lost turn |
+| A keeper handed over once its writes were saved. An add that had yet to read its line then found the successor's writes, which its own keeper could not sift out | The keeper first asks each entry that has lately sent it an add whether all are answered. If it passes over a late one, it sifts no more once the others are done, and that entry counts a lost turn |
 | A degraded edit goes round again for its dates. Coming after an add, it was taken for a later write, and sifted out | Nothing is sifted out that the home had at the add's turn. An entry says so if a delta's first round was with another keeper |
 | With no owner fit to report, a later removal was undone, but nobody had the removed units any more. Five adds were each told 1 | A home that cannot report keeps the add's lines for 2 s. An edit's entry tells it the lines that it lacks. The sift puts both back |
 | An add with no report that went round again was recounted from its second turn | From its first, like one with a report |
@@ -22,6 +22,9 @@ In its first 300 seeds, 39 had a wrong answer that the metric missed, 51 more ha
 | When the other owners changed, a keeper sent them its writes by age and not by turn. If it was not fit to report, an add then missed the write before it. A second search, on slow machines, found that in one seed of 2,000 | Such a keeper adds its unfinished writes to the replicas' reports |
 
 With the first fix alone, 41 of 480 seeds had a wrong answer that the metric missed, and with the second 29. With all, none of 4,000 has a wrong answer, and 7 have a nil, which the metric counts.
+
+At first a keeper stopped sifting as soon as it passed over an entry. Independent testing by a model then got more doubled numbers than before, whenever an entry had left within 30 s.
+`an_entry_that_has_gone_costs_the_others_no_turns_in_a_handover` shows that.
 
 ## Not built
 

@@ -103,17 +103,21 @@ fn have_all_answered(
     partition: Partition,
     adders: &mut Map<NodeId, Adder>,
 ) -> bool {
-    let awaited = adders.len();
-    adders.retain(|it, _| turn.view.is_present(*it) && is_hopeful(turn.peers, *it));
-    if adders.len() < awaited {
-        saving.stop_sifting(turn, partition);
-    }
+    let mut is_waiting = false;
     for (&entry, adder) in adders.iter_mut() {
+        if !(turn.view.is_present(entry) && is_hopeful(turn.peers, entry)) {
+            continue;
+        }
+        is_waiting = true;
         if turn.now >= adder.next_question {
             adder.next_question = turn.now + ASK_AGAIN_AFTER;
             (turn.peers).send(entry, Item::AreAddsAnswered(partition, adder.last_add));
             turn.peers.probe(entry);
         }
     }
-    adders.is_empty()
+    // Until now, the others' adds needed their sifts.
+    if !is_waiting && !std::mem::take(adders).is_empty() {
+        saving.stop_sifting(turn, partition);
+    }
+    !is_waiting
 }

@@ -82,10 +82,8 @@ fn an_edit_stays_with_a_former_keeper_that_is_late_for_a_moment() {
     assert_eq!(shop.cluster.counters().get("turns_lost"), 0);
 }
 
-/// The other owners are moving in and hold a write, so each add must read its line. The first does so only once the second could have had its turn.
-#[test]
-fn an_add_is_not_told_of_one_that_has_its_turn_with_the_next_keeper() {
-    let mut shop = Shop::new();
+/// The other owners are moving in and hold a write, so each add must read its line. Two do so only once the third could have had its turn.
+fn add_beside_a_handover(mut shop: Shop) {
     let [leaver, slow, other] = shop.entries[..].try_into().unwrap();
     let is_slow = std::rc::Rc::new(std::cell::Cell::new(false));
     let is_now_slow = is_slow.clone();
@@ -104,6 +102,8 @@ fn an_add_is_not_told_of_one_that_has_its_turn_with_the_next_keeper() {
 
     is_slow.set(true);
     shop.send(1, &[Add(0)]);
+    shop.run_for(millis(5));
+    shop.send(1, &[Add(0)]);
     shop.run_for(millis(40));
     assert!(
         [leaver, slow, other]
@@ -115,6 +115,29 @@ fn an_add_is_not_told_of_one_that_has_its_turn_with_the_next_keeper() {
     shop.cluster.release();
     shop.assert_one_redis();
     assert_eq!(shop.cluster.counters().get("turns_lost"), 0);
+}
+
+#[test]
+fn an_add_is_not_told_of_one_that_has_its_turn_with_the_next_keeper() {
+    add_beside_a_handover(Shop::new());
+}
+
+#[test]
+fn an_entry_that_has_gone_costs_the_others_no_turns_in_a_handover() {
+    let mut shop = Shop::of(Shape {
+        nodes_per_dc: 4,
+        ..Shape::default()
+    });
+    shop.send(3, &[Add(0)]);
+    shop.wait();
+    let gone = shop.entries.pop().unwrap();
+    assert!(shop.cluster.leave(gone, gone));
+    assert!(
+        shop.cluster
+            .run_until(seconds(20), |it| it.node(gone).is_none())
+    );
+    shop.run_for(seconds(3));
+    add_beside_a_handover(shop);
 }
 
 /// Nodes come and go in every data center, and any may stall for a moment. Gives the shop as the jobs have ended.
