@@ -2,7 +2,7 @@
 
 *2027-01-09. Status: current.*
 
-A model that wrote none of them read the changes to existing tests and checkers from `b1200766` to `f13159b8`, and compared them with the manual. It ran none.
+A model that wrote none of them read the changes to existing tests and checkers from `b1200766` to `913d3424`, and compared them with the manual. It ran none.
 
 | Change | Verdict |
 |---|---|
@@ -14,9 +14,10 @@ A model that wrote none of them read the changes to existing tests and checkers 
 | `b8d05960`: a stopping node's slot map | The demand of 0.3 s was one of the machine. A story demands 10 ms, but lets a pong undo the word for as long, which is a known issue |
 | Two searches that were expected to fail became stories | They show the same two bugs, and need no luck |
 | Two expected failures of merges, and one of details, became ordinary tests | At least as strict |
-| The stories of turns may allow nil | Only a new story does, in which all owners change |
+| The stories of turns may allow nil | Only new stories do, in which owners change or restart |
+| `1c972afd`: two stories went with the fix that was undone | Less strict, as the product is. An expected failure shows the bug |
 
-No new passing test expects a loss.
+No new passing test expects a loss. `a_checkout_that_is_stored_after_a_merge_takes_nothing_from_the_shopper` expects a line that was taken to stay in the other cart. That is right if the take's answer was lost, and otherwise [an open bug](bug-checkout-gets-moving-lines.md).
 
 ## Live tests that a busy machine could flip
 
