@@ -37,6 +37,11 @@ At first a keeper stopped sifting as soon as it passed over an entry. Independen
 A handover takes one more local round trip if there has been an add in the last 30 s, and waits for any read of a line that is under way. An edit whose home lacked lines sends them, if they fit in a packet.
 All of it needs level 12.
 
+## What is left
+
+On real nodes, 4 of 45,517 adds through 14 joins and 14 leaves shared a number with another. Each came through the leaver as its leave ended. The likely cause is that its keeper no longer takes it for a member,
+and so sifts nothing for it. That was not traced.
+
 ## Tests
 
 `an_add_is_not_told_of_one_that_has_its_turn_with_the_next_keeper` is the first cause. `commands_take_turns_while_all_the_owners_of_their_key_change` is the search. The first four causes are planted bugs.
