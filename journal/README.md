@@ -143,6 +143,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ## Testing
 
+- [What came of the suspicions against 0.2.0](suspicions-of-0-2.md).
 - [Suspect tests were looped on crowded cores](tests-on-crowded-cores.md): one found a bug, and two need their own cores.
 - [Old demands stand beside the looser bounds](restored-demands.md): as expected failures.
 - [Tests that ask for less since the fixes of level 12](looser-tests-at-level-12.md).
@@ -394,6 +395,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Hangs, crashes and refusals
 
+- [`can-stop` keeps refusing a full node after a removal](bug-can-stop-waits-for-a-full-holder.md) (open).
 - [A full owner cannot help to read a cart that is in use](bug-full-owner-fails-reads.md) (open).
 - [A confirmed order was lost in a power cut](bug-confirmed-order-was-lost.md) (fixed): the answer waits for a disk.
 - [A full disk that held a backup lost more room](bug-reclaiming-beside-a-backup.md) (fixed).

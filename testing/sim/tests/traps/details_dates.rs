@@ -19,19 +19,26 @@ fn begin_removal(cluster: &mut Cluster, host: Host, removal: Vec<Change>) {
 
 #[test]
 fn a_unit_that_reaches_a_removals_home_first_keeps_its_price() {
+    add_while_a_removal_is_held(millis(20));
+}
+
+fn add_while_a_removal_is_held(after: std::time::Duration) {
     for removal in removals() {
         let (mut cluster, owners @ [a, ..]) = priced_mug();
         let [entry, _] = neighbours(&cluster, a);
         begin_removal(&mut cluster, entry, removal);
         cluster.hold(move |item| item.from == entry && item.saves_at_home());
         cluster.run_until(seconds(1), |it| !it.held().is_empty());
-        cluster.run_for(millis(20));
+        cluster.run_for(after);
         let add = Write::of(cart("k"), Edit::Cart(vec![add(b"mug")]));
         cluster.begin_unrecorded(a, Request::Write(add));
         cluster.run_for(millis(20));
         cluster.release();
         cluster.run_for(seconds(60));
-        assert!(has_price_in_the_end(&mut cluster, owners));
+        assert!(
+            has_price_in_the_end(&mut cluster, owners),
+            "the price is lost"
+        );
     }
 }
 
@@ -131,6 +138,12 @@ fn the_date_of_a_removal_in_an_earlier_cut_costs_no_unit_its_price() {
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic = "the price is lost"]
+    fn a_unit_keeps_its_price_however_long_a_removal_takes_to_reach_its_home() {
+        add_while_a_removal_is_held(millis(200));
+    }
 
     #[test]
     #[should_panic = "the replaced price is back"]
