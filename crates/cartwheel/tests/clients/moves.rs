@@ -382,6 +382,40 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic = "the next cart has lost its deadline"]
+    fn two_retries_beyond_a_cut_leave_the_next_cart_its_deadline() {
+        crate::known_issues::run(|| {
+            let mut cluster = Cluster::start(Spec {
+                nodes_per_dc: 2,
+                ..Spec::new(BINARY)
+            })?;
+            let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
+            post_keyed(http, "k", &add_for(90_000))?;
+            assert_eq!(redis.say("DEL k")?, ":1");
+            cluster.settle()?;
+            cluster.cut_off(&["west-1", "west-2"])?;
+            for _ in 0..2 {
+                cluster.wait_for("the retry to be saved", |cluster| {
+                    post_keyed(&mut cluster.client("west-1"), "k", &add_for(90_000))
+                })?;
+            }
+            cluster.wait_for("the next cart to have a deadline", |_| {
+                let answer = post(http, "/v1/carts/k", add_for(90_000))?.1;
+                anyhow::ensure!(answer["expires_at"].is_u64(), "{answer}");
+                Ok(())
+            })?;
+            cluster.heal()?;
+            cluster.settle()?;
+            let cart = http.cart("k?r=3")?.json()?;
+            assert!(
+                cart["expires_at"].is_u64(),
+                "the next cart has lost its deadline"
+            );
+            Ok(())
+        });
+    }
+
+    #[test]
     #[should_panic = "the retry has moved the deadline"]
     fn a_retried_removal_with_expires_in_lengthens_no_later_deadline() {
         crate::known_issues::run(|| {
