@@ -15,6 +15,7 @@ use cartwheel_sim::{Cluster, Host, Shape, SlowLink, cart, millis, seconds};
 
 mod delays;
 mod handover;
+mod leaver;
 mod no_keeper;
 
 use self::Order::{Add, Delete, Expire, Get, Length, Remove, Set, SetIfAbsent};
