@@ -39,8 +39,26 @@ All of it needs level 12.
 
 ## What is left
 
-On real nodes, 4 of 45,517 adds through 14 joins and 14 leaves shared a number with another. Each came through the leaver as its leave ended. The likely cause is that its keeper no longer takes it for a member,
-and so sifts nothing for it. That was not traced.
+On real nodes, 4 of 45,517 adds through 14 joins and 14 leaves shared a number with another. Each came through the leaver as its leave ended. Independent testing by a model found it, and it is open.
+
+**The cause.** A node that hears that a member has left drops its channel's session with it (`Peers::forget`). But the leaver still serves its clients for a moment. The simulator shows two ways to a later sum, and real nodes show both delays:
+
+| The keeper hears while the leaver's add | Then | Answered after |
+|---|---|---|
+| is being saved | The leaver sends the save again, after another add has had its turn | About 0.12 s |
+| reads its line | The `Sift` never reaches the keeper, and is not sent again. At its deadline the add is answered with all that it read | 1.9 s |
+
+The first guess was that a keeper sifts nothing for a node that is no member. That is wrong: an add that begins after the keeper has heard is sifted, and gets the right sum.
+No fix was tried. Sending the `Sift` again would mend only the second row. Keeping the session until the leaver has exited might mend both.
+
+**The metric counts it, but only on the leaver.** In 7 real leaves, scraped every 50 ms, the leaver's count rose each time, by 1 to 7, and no other count in its data center did. Its `/metrics` closed 0.05 to 0.3 s after the last rise that was seen.
+The second row is counted long after that.
+
+**The search of features** takes a metric that cannot be read for one that rose, so it already bore nearly all of this. In 16 leaves it did so up to a scrape 0.01 to 0.49 s before it retired the leaver, and in one a command began as late as that.
+For that last stretch it now excuses only a story with an add that the leaver answered. It was never seen to fail there.
+
+`an_add_that_is_under_way_as_its_nodes_leave_ends_is_told_its_own_sum` is the expected failure: 9 of its 24 moments give a wrong sum. `a_leaver_counts_each_of_its_wrong_sums_as_a_lost_turn` holds the metric to them,
+and `a_leavers_add_has_its_turn_before_and_after_the_others_hear_that_it_has_left` is the control.
 
 ## Tests
 
