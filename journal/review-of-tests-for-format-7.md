@@ -27,3 +27,5 @@ No new passing test expects a loss. `a_checkout_that_is_stored_after_a_merge_tak
 | `a_move_that_watches_nothing_is_finished_if_its_client_closes_between_its_keys` | A pause leaves the node unsure of its client as the rehearsal ends |
 | The two expected failures in `spanning.rs` | Each of 30 or 50 tries loses its race |
 | The three tests that bound their set-ups | Twenty in a row are too slow |
+
+`bd7f6599` was checked apart. The search of features takes the metric of lost turns to have risen for an add through a leaver that exits before its next scrape. That is an excuse for an open bug, and no wider than its trigger.

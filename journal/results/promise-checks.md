@@ -1131,3 +1131,18 @@ A disk now counts as full sooner. The load average was 32 to 84. **Failed: six l
 | `sequences` | 954006 | 24,009 answers, 1,177 expiries | **A cart lost its deadline**, by the new bug. And an add outlived its cart. It came 0.3 s after a clock in its data center had jumped, which fits [a stated limit](../../docs/concepts.md#expiry) |
 
 Not run at any of these four commits: `slow`, `leases`, `moves`, `overload`, `calm`, `unreadable`, the other two sabotages, and the other stories. No run used the feed, scripts or `WATCH`.
+
+## `913d3424`
+
+This has the last change to the product. A model that wrote none of it ran its own recorders, at a load average of about 100. **Of 182 promises, 87 held, 94 are broken by a known issue, and one was not checked.** The mapping of issues to promises is model-labelled, and errs towards broken. These runs showed 18 of the 94.
+
+| Runs | Checked | Findings |
+|---|---|---|
+| Plain reads and writes, three | 117,619 requests, 46,067 saved writes | No loss. Six reads missed a write in reach, all behind links of 0.1 Mbit/s. 113 lacked one that may have been out of reach |
+| Every feature, eight | 777,452 requests, and 98,434 saved adds in six of them | No loss. 17 taken lines came back after a `take` was retried through another data center. In one run the checker missed a kind of forged loss |
+| Faults during moves, four | 24,791 saved writes | No loss |
+| An upgrade from `f7b26e7c`, back and forward, with TLS and tokens | 9,929 checks | None |
+| The data of earlier builds | 10,852 checks | None |
+| The scripts of the bugs that 0.2.0 had, without their controls | 99 cases | [One still fails](../bug-merge-retry-takes-a-later-line.md). Another failed in its set-up, and passed when repeated |
+
+It found [one new bug](../bug-retries-drop-the-next-deadline.md). One lead was not traced: in a join, an add that took 0.42 s was told the value of a concurrent `HSET`. That did not recur in 16,000 histories.
