@@ -449,6 +449,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Showing the open bugs of load and delay](showing-open-bugs.md): a test for each, and the two that no run shows.
 - [A large cluster did not settle across a link that stayed full](bug-upkeep-keeps-a-link-full.md) (fixed in part): hints were put off for ever, pings bred, and upkeep ignored the link.
 - [A new owner listed its rows to the other owners](bug-new-owner-lists-its-rows.md) (fixed).
+- [The churn test killed its new node before anything was saved](bug-churn-test-kills-too-soon.md) (fixed): the test was wrong.
 - [Writes waited for what they could do without](bug-late-seeds.md) (fixed in part): four causes behind the late seeds.
 - [Reads are degraded just after an owner's clock has jumped](bug-degraded-after-a-clock-jump.md) (open): they were reads of all three owners, of which one was catching up.
 - [A write was refused without a try of a member that was back](bug-refused-without-a-try.md) (fixed).

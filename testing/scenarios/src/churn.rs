@@ -9,7 +9,7 @@ use cartwheel_harness::Cluster;
 use self::Change::{Crash, InterruptedJoin, Join, Leave};
 use crate::copies;
 use crate::findings::{Findings, megabytes};
-use crate::metrics::{BACKGROUND, ROWS_FETCHED, SENT_BYTES};
+use crate::metrics::{BACKGROUND, BATCHES, ROWS_FETCHED, SENT_BYTES, UNSYNCED_BYTES};
 use crate::show::{Show, WARM_UP};
 use crate::stage::{Stage, addresses};
 
@@ -21,7 +21,7 @@ const LEAD_IN_SECONDS: u64 = 5;
 #[derive(Clone, Copy)]
 enum Change {
     Join(&'static str),
-    /// The new node is killed partway through its move, and started again.
+    /// The new node is killed once it has saved half an even share of the carts, and started again.
     InterruptedJoin(&'static str),
     Leave(&'static str),
     /// `kill -9`, and removal from the ring.
@@ -228,17 +228,8 @@ fn make(change: Change, show: &mut Show, carts: usize) -> Result<()> {
         Join(dc) => _ = show.cluster.join(dc)?,
         InterruptedJoin(dc) => {
             let name = show.cluster.join(dc)?;
-            let (label, share) = (
-                format!("node=\"{name}\""),
-                carts / show.cluster.names_in(dc).len(),
-            );
-            show.wait_for(|_, sample| {
-                ensure!(
-                    sample.sum(ROWS_FETCHED, &[&label]) > share as f64 / 3.0,
-                    "{name} does not move in"
-                );
-                Ok(())
-            })?;
+            let share = carts / show.cluster.names_in(dc).len();
+            wait_until_saved(show, &name, share / 2)?;
             show.cluster.kill(&name)?;
             show.cluster.restart(&name)?;
         }
@@ -250,6 +241,32 @@ fn make(change: Change, show: &mut Show, carts: usize) -> Result<()> {
         }
     }
     show.retarget();
+    show.sample();
+    Ok(())
+}
+
+/// A kill loses the rows that are on their way or wait for the disk. In a small run those may be the whole move, so that the
+/// bytes could not tell a node that resumes its move from one that begins again. See journal/bug-churn-test-kills-too-soon.md.
+fn wait_until_saved(show: &mut Show, name: &str, rows: usize) -> Result<()> {
+    let label = format!("node=\"{name}\"");
+    show.wait_for(|_, sample| {
+        ensure!(
+            sample.sum(ROWS_FETCHED, &[&label]) > rows as f64,
+            "{name} does not move in"
+        );
+        Ok(())
+    })?;
+    // Those that are not yet saved are in the batch that is being synced, or in the next.
+    let mut client = show.cluster.client(name);
+    let enough = client.metric(BATCHES, &[])? + 2.0;
+    show.cluster.wait_for("the rows to be saved", |_| {
+        ensure!(
+            client.metric(UNSYNCED_BYTES, &[])? == 0.0 || client.metric(BATCHES, &[])? >= enough,
+            "{name} is still syncing them"
+        );
+        Ok(())
+    })?;
+    // What the node has sent meanwhile must be counted before it dies.
     show.sample();
     Ok(())
 }

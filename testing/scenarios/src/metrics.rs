@@ -15,6 +15,8 @@ pub const ROWS_FETCHED: &str = "cartwheel_rows_fetched_total";
 pub const COMPACTION_BACKLOG: &str = "cartwheel_disk_pending_compaction_bytes";
 pub const STALLED_COMMITS: &str = "cartwheel_disk_stalled_commits_total";
 pub const ROWS_SCANNED: &str = "cartwheel_rows_scanned_total";
+pub const BATCHES: &str = "cartwheel_batches_total";
+pub const UNSYNCED_BYTES: &str = "cartwheel_unsynced_bytes";
 const KEPT: [&str; 8] = [
     ROWS_SCANNED,
     CPU_SECONDS,

@@ -1,6 +1,7 @@
 //! Joins and leaves during an outage.
 
 use cartwheel_checker::Write;
+use cartwheel_protocol::Pacing;
 use cartwheel_ring::Phase;
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
 
@@ -103,4 +104,49 @@ fn a_new_owner_does_not_list_its_rows_to_the_other_owners() {
         listed < moved / 10,
         "{listed} keys were listed, for {moved} rows"
     );
+}
+
+/// Its disk hangs first, so the crash takes rows that it had fetched.
+#[test]
+fn a_new_owner_that_crashes_fetches_again_only_what_it_had_not_saved() {
+    let pacing = Pacing {
+        floor_bytes_per_second: 100_000,
+        ceiling_bytes_per_second: 100_000,
+        ..Pacing::default()
+    };
+    let shape = Shape {
+        partitions: 8,
+        nodes_per_dc: 1,
+        pacing,
+        audit: false,
+        watches_disks: false,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    for number in 0..2000 {
+        cluster.save(A, &cart(&number.to_string()), add(&"m".repeat(1000), 1));
+    }
+    cluster.settle();
+    let joiner = cluster.join(0);
+    let rows = |it: &Cluster| it.node(joiner).map_or(0, |it| it.status().owned_rows);
+    let fetched = |it: &Cluster| it.node(joiner).unwrap().counters().rows_fetched;
+    let is_synced = |it: &Cluster| it.node(joiner).unwrap().status().unsynced_bytes == 0;
+    assert!(cluster.run_until(seconds(60), |it| rows(it) > 400 && is_synced(it)));
+    let saved = rows(&cluster);
+    cluster.hang_disk(joiner);
+    assert!(cluster.run_until(seconds(60), |it| rows(it) > saved + 100));
+    let held = rows(&cluster);
+
+    cluster.crash(joiner);
+    cluster.mend_disk(joiner);
+    cluster.start(joiner);
+    assert!(cluster.run_until(seconds(60), |it| rows(it) > 0));
+    let kept = rows(&cluster) - fetched(&cluster);
+    assert!(
+        (saved..held).contains(&kept),
+        "it had saved {saved} rows of {held}, and has kept {kept}"
+    );
+    cluster.settle();
+    assert!(rows(&cluster) > held, "the move was over before the crash");
+    assert_eq!(fetched(&cluster), rows(&cluster) - kept);
 }
