@@ -162,7 +162,10 @@ impl Fate {
         time: Timestamp,
         number: u64,
     ) -> Result<Option<(Key, Self)>, DiskError> {
-        let stored = disk.get(&layout::feed_inherited(number / STRETCH, time.0, number))?;
+        let stored = match disk.get(&layout::feed_inherited(number / STRETCH, time.0, number))? {
+            None => disk.get(&layout::old_feed_inherited(time.0, number))?,
+            found => found,
+        };
         let damage = |_| DiskError::Damaged("a change of the feed cannot be decoded".into());
         stored
             .map(|it| postcard::from_bytes(&it).map_err(damage))
@@ -268,6 +271,13 @@ impl Store {
                 let from = layout::feed_inherited(if stretch == first { 0 } else { stretch }, 0, 0);
                 (self.staging).drop_range(from, layout::feed_inherited(stretch, since, 1));
             }
+            let beyond = extent.end / STRETCH + 1;
+            if beyond < since {
+                let [from, until] = [beyond, since].map(|it| layout::old_feed_inherited(it, 0));
+                self.staging.drop_range(from, until);
+            }
+            let remarks = vec![layout::FEED, u8::MAX];
+            (self.staging).drop_range(remarks.into(), vec![layout::FEED + 1].into());
         }
         self.feed.owes_an_entry = true;
         self.force_batch();
@@ -354,6 +364,27 @@ mod tests {
         assert_eq!(kept_from(&mut store, extent.head.0), 38);
         store.feed.clock = Timestamp(1006);
         assert_eq!(kept_from(&mut store, 0), 0);
+    }
+
+    #[test]
+    fn a_leavers_change_that_was_filed_with_no_stretch_is_read_until_it_is_too_old() {
+        let (disk, time) = (Memory::default(), Timestamp(1 << 40));
+        let mut store = disk.open();
+        (store.feed.is_at_v12, store.feed.retention) = (true, Duration::from_secs(1));
+        let change = (Key::new(Space::Cart, b"ada").unwrap(), Fate::Emptied);
+        let name = [&b"b\xfe"[..], &time.0.to_be_bytes(), &7_u64.to_be_bytes()].concat();
+        store.staging.set(name.into(), Some(encode(&change)));
+        let remark = Bytes::from_static(b"b\xff\0");
+        store.staging.set(remark.clone(), Some(encode(&change)));
+        let mut read_after = |millis| {
+            store.feed.clock = Timestamp(time.0 + millis);
+            store.keep_feed_from(0, Timestamp(1));
+            disk.sync(&mut store, 1);
+            Fate::inherited(&disk, time, 7).unwrap()
+        };
+        assert_eq!(read_after(999), Some(change));
+        assert_eq!(read_after(1001), None);
+        assert_eq!(disk.get(&remark).unwrap(), None);
     }
 
     #[test]

@@ -3,8 +3,8 @@
 //! ```text
 //! 'a'                                          1, until the leaves that an audit grew are all stored
 //! 'b'                                          the extent of the change feed's entries, while it has a reader
-//! 'b' 0xfe time number                         a change that a leaver has passed on to the feed
-//! 'b' 0xff period nameless-key number          what this copy has learnt about an expiry since the feed listed it
+//! 'b' 0xfe stretch time number                 a change that a leaver has passed on to the feed; old ones have no stretch
+//! 'b' 0xff period nameless-key number          an old remark on an expiry, which is only dropped
 //! 'b' place:8                                  one of those
 //! 'c' place:8                                  a commit in the log of changed keys
 //! 'd' due:8 partition:2 hash:12                a cart that falls due then
@@ -213,6 +213,11 @@ pub fn feed_inherited(stretch: u64, time: u64, number: u64) -> Bytes {
             [stretch, time, number].map(u64::to_be_bytes).as_flattened(),
         ],
     )
+}
+
+/// These sort after every stretch.
+pub fn old_feed_inherited(time: u64, number: u64) -> Bytes {
+    join(FEED, &[&[0xfe], &time.to_be_bytes(), &number.to_be_bytes()])
 }
 
 pub fn feed_entry(place: u64) -> Bytes {
