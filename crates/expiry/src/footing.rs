@@ -28,7 +28,7 @@ pub(super) enum Footing {
     First,
     /// An owner that was out of reach may have had all of the cart's lines, and no deadline.
     FirstInAnOutage,
-    /// The dot of the first deadline of those that have replaced each other.
+    /// The dot of the first deadline of those that have replaced each other. Under signs, only a blank one that replaces blank ones has this.
     Renews(Dot),
 }
 

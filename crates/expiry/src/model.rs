@@ -523,6 +523,46 @@ fn links_that_change_with_each_request_lose_no_add_that_one_redis_keeps() {
     (0..SEEDS).for_each(|seed| split_against_redis(seed, true));
 }
 
+impl World {
+    /// Gives a deadline that is far off, and has the other nodes of the `side` hear of it.
+    fn renew_on(&mut self, side: &[usize]) {
+        let nodes = [side[0], side[1]];
+        self.begin(format_args!("expire {nodes:?}"));
+        let mut read = self.read(nodes);
+        read.moment.may_lack_the_cart = is_degraded(nodes);
+        let change = read.moment.assigning(Deadline::At(Timestamp(1000 * STEP)));
+        self.write(nodes, Some(&read.context), vec![change]);
+        self.spread(side);
+    }
+
+    fn spread(&mut self, side: &[usize]) {
+        self.amend(&mut Rng::with_seed(0));
+        side.iter().for_each(|it| self.sync([*it, side[0]]));
+    }
+}
+
+#[test]
+fn renewals_of_an_empty_cart_beyond_a_cut_leave_the_next_cart_its_deadline() {
+    const ALL: &[usize] = &[0, 1, 2, 3, 4];
+    for renewals in 0..4 {
+        let mut world = World::default();
+        world.add([0, 1]);
+        world.renew_on(ALL);
+        let read = world.read([0, 1]);
+        world.remove([0, 1], &read, true, &mut Rng::with_seed(0));
+        world.spread(ALL);
+
+        (0..renewals).for_each(|_| world.renew_on(&[2, 3, 4]));
+        let line = world.add([0, 1]);
+        world.renew_on(&[0, 1]);
+
+        world.now = 1000 * STEP;
+        assert_eq!(world.view(ALL).lines, Lines::from([line]), "{renewals}");
+        world.now += 1;
+        assert_eq!(world.view(ALL).lines, Lines::new(), "{renewals}");
+    }
+}
+
 /// An open bug of `docs/known-issues.md`. The test is expected to fail.
 mod known_issues {
     use super::*;

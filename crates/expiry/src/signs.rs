@@ -3,10 +3,14 @@
 //! A write that reaches most owners can be wrong about its cart only because of one that did not. That one knows it, and **flags**
 //! the lines that it ends and the deadline that it gives. Any write that kills a deadline saves a **drop** on it. A deadline lists the
 //! [`Sign`]s that are no news to it, and [any other](super::footing) limits what it takes.
+//!
+//! A blank deadline that replaces blank ones leaves no sign on them, so any number of requests to an empty cart come to the same as one.
+
+use std::borrow::Cow;
 
 use cartwheel_causal::{Allocation, Context, Row, STRING_FIELD, Sign, Timestamp};
 
-use super::records::{DEADLINE, IDLE, Lifetime, Record, is_expiry_field, is_involved};
+use super::records::{DATING, DEADLINE, IDLE, Lifetime, Record, is_expiry_field, is_involved};
 use super::stamping::lines;
 use super::timeline::{Timeline, common};
 
@@ -22,11 +26,21 @@ pub enum Rules {
 /// A write's delta, with drops on the deadlines that it kills.
 pub fn with_signs(mut delta: Row, context: Option<&Context>) -> Row {
     if let Some(context) = context.filter(|it| it.last_field().is_some_and(is_expiry_field)) {
+        let context = signed_part(context, &delta);
         let others = context.without_fields([DEADLINE, IDLE]).dots();
         let killed = common(&context.dots().without(&others), &delta.dead());
         delta = delta.merge(&Sign::Drop.on(&killed));
     }
     delta
+}
+
+/// The part of a write's context on which it may leave signs.
+fn signed_part<'a>(context: &'a Context, delta: &Row) -> Cow<'a, Context> {
+    let renews_a_blank = |(_, it): (_, Lifetime)| it.is_blank() && it.first().is_some();
+    match context.has_field(IDLE) && Lifetime::all_in(delta).any(renews_a_blank) {
+        true => Cow::Owned(context.without_fields([DATING, IDLE])),
+        false => Cow::Borrowed(context),
+    }
 }
 
 /// What a merge saves with its last write if that empties the guest's cart, which it leaves as `row`: the end of the old deadline.
@@ -46,6 +60,7 @@ pub fn flags(delta: &Row, context: Option<&Context>, allocation: &Allocation) ->
     }
     let mut dots = given(delta, allocation);
     if let Some(context) = context {
+        let context = signed_part(context, delta);
         let seen = context.dots().without(&context.dead());
         dots = dots.merge(&common(&seen, &delta.ended()).seen());
     }

@@ -366,6 +366,23 @@ impl<'a> Timeline<'a> {
         ])
     }
 
+    /// A blank deadline, if a write has no other kind to replace.
+    fn only_blank(&self) -> Option<Dot> {
+        let blanks = self.spells.iter().filter(|it| it.is_blank());
+        let mut dots = Vec::from_iter(blanks.flat_map(Spell::dots));
+        let first = dots.first()?.first();
+        dots.extend(
+            self.last_end()
+                .into_iter()
+                .flat_map(|end| self.records_until(end)),
+        );
+        let deadlines = self.row.only_fields([DEADLINE].into_iter());
+        let others = deadlines
+            .without(&deadlines.dead())
+            .without(&Row::killing(dots));
+        others.is_empty().then_some(first)
+    }
+
     /// What a write with the context of [`Self::shown`] goes by.
     pub fn moment(&self, clocks: Option<Clocks>) -> Moment {
         let now = Deadline::At(clocks.map_or(Timestamp(0), |clocks| clocks.earliest));
@@ -402,6 +419,7 @@ impl<'a> Timeline<'a> {
                 .filter(|it| !it.is_empty())
                 .map(Box::new),
             footing: NextFooting::of(self.left(), running, latest),
+            blank: births.is_empty().then(|| self.only_blank()).flatten(),
             rebirth: self.rebirth(),
             shown: Some(Box::new((self.in_shown_lines(), Vec::from_iter(births)))),
             hidden: self.hidden.clone(),

@@ -1,7 +1,7 @@
 //! What a client's write adds to a cart's [records](super::records).
 
 use cartwheel_causal::{
-    Allocation, CannotLower, Change, Context, Lowering, Plan, Row, Sign, Stamp, Timestamp,
+    Allocation, CannotLower, Change, Context, Dot, Lowering, Plan, Row, Sign, Stamp, Timestamp,
 };
 
 use super::footing::{Footing, NextFooting};
@@ -36,6 +36,8 @@ pub struct Moment {
     /// The earliest that a write which joins the cart takes.
     pub(super) rebirth: Timestamp,
     pub(super) footing: NextFooting,
+    /// One of the deadlines that a new one replaces, if the cart seems empty and they are all blank.
+    pub(super) blank: Option<Dot>,
     /// The signs that are no news to a deadline.
     pub(super) settled: Option<Box<Row>>,
     pub(super) rules: Rules,
@@ -132,6 +134,7 @@ impl Moment {
                 self.footing.given(self.misses_an_owner),
                 self.hidden.clone(),
             ),
+            Rules::Signs if let Some(blank) = self.blank => (Footing::Renews(blank), listed()),
             Rules::Signs if self.may_lack_the_cart => (Footing::FirstInAnOutage, listed()),
             Rules::Signs => (Footing::First, listed()),
         };
@@ -230,6 +233,7 @@ pub fn complete(
     let written = plan.delta(context, allocation);
     let records = written.only_fields(FIELDS.into_iter());
     let made = Row::killing(written.live_spans()).without(&records);
+    let stays_blank = lifetime.is_blank() && made.is_empty();
     let left = lifetime.covered.without(&written.ended());
     if left.is_empty() && !lifetime.covered.is_empty() {
         lifetime.births.clear();
@@ -242,7 +246,7 @@ pub fn complete(
     lifetime.births.extend(born.filter(is_news));
     // No checkout out of sight can take a new line, and a write that drops the old deadlines itself renews none.
     if (lifetime.footing == Footing::FirstInAnOutage && !made.is_empty())
-        || lifetime.first().is_some_and(|it| written.is_dead(it))
+        || (!stays_blank && lifetime.first().is_some_and(|it| written.is_dead(it)))
     {
         lifetime.footing = Footing::First;
     }
