@@ -399,6 +399,7 @@ mod tests {
             degraded: false,
             renewed: None,
             is_retry: false,
+            first_attempt: None,
         }
     }
 
