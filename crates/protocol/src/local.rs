@@ -376,7 +376,10 @@ impl Local {
         for record in &news {
             self.store.put_member(record);
             if record.phase.is_gone() {
-                self.peers.forget(record.id());
+                match record.phase {
+                    Phase::Left => self.peers.part_with(record.id()),
+                    _ => self.peers.forget(record.id()),
+                }
                 self.detector.forget(record.id());
 
                 self.horizon.forget(record.id());

@@ -161,6 +161,7 @@ impl Serve {
         if !self.turns.are_given_here(turn, partition) {
             return turn.peers.reply(entry, tag, Reply::NotTheKeeper);
         }
+        turn.peers.note_turn(entry);
         if matches!(&step, Step::Save(save) if !save.reported.is_empty()) {
             self.handing.note_add(turn.now, entry, partition);
         }

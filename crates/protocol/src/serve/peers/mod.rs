@@ -6,6 +6,7 @@
 mod debts;
 pub(super) mod following;
 mod holders;
+mod parting;
 mod probes;
 mod quorums;
 mod roll;
@@ -64,6 +65,8 @@ pub(crate) struct Peers {
     unheard: BTreeSet<NodeId>,
     /// Those that have [spoken before their records came](Self::note_unlisted).
     unlisted: BTreeSet<NodeId>,
+    /// Those that have left, and [still have a session](parting).
+    parting: BTreeSet<NodeId>,
     roll: Tag,
     /// A new node has been hearing of further members, and expects more until then.
     list_grows_until: Time,
@@ -158,6 +161,8 @@ struct Peer {
     /// It has lately answered a read without a vote.
     catching_up_until: Time,
     next_vote_trial: Time,
+    /// Until then it may have a command that has asked this node for its turn, and is not yet answered.
+    has_turns_until: Time,
 }
 
 /// How peers stand.
@@ -181,6 +186,7 @@ impl Peers {
             retimed: now,
             unheard: BTreeSet::new(),
             unlisted: BTreeSet::new(),
+            parting: BTreeSet::new(),
             roll: Tag {
                 id: Id(0),
                 round: 0,
@@ -781,6 +787,9 @@ impl Peers {
             scope,
         }: State,
     ) {
+        if self.is_from_a_leaver(from, run) {
+            return;
+        }
         let peer = self.record(from);
         let is_new_run = peer.run.replace(run).is_some_and(|earlier| earlier != run);
         self.has_changed |= std::mem::replace(&mut peer.lacks_disk, !has_disk) == has_disk;
@@ -844,12 +853,19 @@ impl Peers {
 
     /// The member has gone for good.
     pub fn forget(&mut self, node: NodeId) {
+        self.parting.remove(&node);
+        self.forget_after(node, |peers, node| {
+            peers.hang_up(node);
+            peers.channel.forget(node);
+        });
+    }
+
+    fn forget_after(&mut self, node: NodeId, end_its_life: fn(&mut Self, NodeId)) {
         self.quorums.forget(node);
         if node != self.me {
             self.strike_off_roll(node);
             self.laggards.remove(&node);
-            self.hang_up(node);
-            self.channel.forget(node);
+            end_its_life(self, node);
             self.holders.forget(node);
             self.take_scope(node, None);
             // A request that began under the ring before may still turn to it.
@@ -860,6 +876,7 @@ impl Peers {
     /// Judges the peers that owe replies. It takes no time for the others.
     pub fn tick(&mut self) {
         self.prompt_members = None;
+        self.review_partings();
         self.time_laggards_again();
         self.review_interests();
         self.debtors.retain(|node| {

@@ -27,6 +27,7 @@ impl Peers {
     /// The member list has news of a member that is present, and that was not if it `is_stranger`. A node that
     /// `is_new_here` is still finding out who the members are.
     pub fn meet(&mut self, node: NodeId, is_stranger: bool, is_new_here: bool) {
+        self.end_parting(node);
         self.unlisted.remove(&node);
         let is_stranger = is_stranger && node != self.me;
         if is_stranger && (is_new_here || self.now < self.list_grows_until) {
@@ -46,6 +47,7 @@ impl Peers {
 
     /// A node has spoken on the channel, and gossip has yet to bring news of its join. It may read and hold like any member.
     pub fn note_unlisted(&mut self, node: NodeId) {
+        self.end_parting(node);
         if self.unlisted.len() == MAX_UNLISTED && !self.unlisted.contains(&node) {
             self.unlisted.retain(|it| !self.silent.contains(it));
         }

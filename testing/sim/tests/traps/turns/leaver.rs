@@ -84,26 +84,12 @@ fn a_leavers_add_has_its_turn_before_and_after_the_others_hear_that_it_has_left(
 }
 
 #[test]
-fn a_leaver_counts_each_of_its_wrong_sums_as_a_lost_turn() {
+fn an_add_that_is_under_way_as_its_nodes_leave_ends_is_told_its_own_sum() {
     for moment in moments() {
         let mut shop = add_as_a_leave_ends(moment);
-        let leaver = shop.cluster.node(shop.entries[LEAVER]).unwrap();
-        let is_counted = leaver.counters().turns_lost > 0;
-        let is_right = shop.is_one_redis();
-        assert!(is_right || is_counted, "{moment:?}: {:?}", shop.calls);
+        shop.assert_one_redis();
+        assert_eq!(shop.cluster.counters().get("turns_lost"), 0, "{moment:?}");
         let (_, left) = shop.calls.last().unwrap().ended.as_ref().unwrap();
         assert_eq!(left[0], "$1\r\n3\r\n", "{moment:?}: each add counts once");
-    }
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic = "no order explains"]
-    fn an_add_that_is_under_way_as_its_nodes_leave_ends_is_told_its_own_sum() {
-        for moment in moments() {
-            add_as_a_leave_ends(moment).assert_one_redis();
-        }
     }
 }
