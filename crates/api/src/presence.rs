@@ -123,23 +123,17 @@ impl Presence {
     }
 }
 
-impl Client {
-    /// Call after a read, and before the write that is built on it.
-    pub fn ensure_present(&self, read: &Row) -> Result<(), Failure> {
-        if self.presence.has_hung_up() {
-            self.presence.has_dropped_a_write.store(true, Relaxed);
-        }
-        self.ensure_nothing_dropped()?;
-        // A doubt is no reason to refuse a write that finds nothing to take away.
-        if self.presence.is_in_doubt() && read.lines().next().is_some() {
-            self.limits.count(Rejection::Backlogged);
-            return Err(Failure::Backlogged);
-        }
-        Ok(())
-    }
+/// What a write that is built on a read may take from its key.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stake {
+    OnlyAdds,
+    /// It does more, but the read has found nothing.
+    EmptyKey,
+    Lines,
+}
 
-    /// Like [`Self::ensure_present`], but lets through changes that only add to what was read.
-    pub fn ensure_may_write(&self, read: &Row, changes: &[Change]) -> Result<(), Failure> {
+impl Stake {
+    pub fn of(read: &Row, changes: &[Change]) -> Self {
         let only_adds = |change: &Change| match change {
             Change::Add { .. } | Change::Stamp(_) => true,
             Change::Remove { field } => **field == *cartwheel_causal::EVERY_MEMBER,
@@ -148,11 +142,39 @@ impl Client {
             }
             _ => false,
         };
-        if changes.iter().all(only_adds) {
-            self.ensure_nothing_dropped()
-        } else {
-            self.ensure_present(read)
+        match changes.iter().all(only_adds) {
+            true => Self::OnlyAdds,
+            false => Self::of_an_edit(read),
         }
+    }
+
+    fn of_an_edit(read: &Row) -> Self {
+        read.lines().next().map_or(Self::EmptyKey, |_| Self::Lines)
+    }
+}
+
+impl Client {
+    /// Call after a read, and before the write that is built on it.
+    pub fn ensure_present(&self, read: &Row) -> Result<(), Failure> {
+        self.ensure_may_risk(Stake::of_an_edit(read))
+    }
+
+    pub fn ensure_may_risk(&self, stake: Stake) -> Result<(), Failure> {
+        if stake > Stake::OnlyAdds && self.presence.has_hung_up() {
+            self.presence.has_dropped_a_write.store(true, Relaxed);
+        }
+        self.ensure_nothing_dropped()?;
+        // A doubt is no reason to refuse a write that finds nothing to take away.
+        if stake == Stake::Lines && self.presence.is_in_doubt() {
+            self.limits.count(Rejection::Backlogged);
+            return Err(Failure::Backlogged);
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::ensure_present`], but lets through changes that only add to what was read.
+    pub fn ensure_may_write(&self, read: &Row, changes: &[Change]) -> Result<(), Failure> {
+        self.ensure_may_risk(Stake::of(read, changes))
     }
 
     /// Call before a pipeline's write that needs no read. It must not be made without the writes before it.

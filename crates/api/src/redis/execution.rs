@@ -26,6 +26,16 @@ pub struct Environment<'a> {
     pub finished: Mutex<Vec<Finished>>,
     front: Mutex<Front>,
     is_out_of_time: AtomicBool,
+    writes_several_keys: AtomicBool,
+}
+
+/// While this lives, a connection that breaks [waits for its command](super::connection).
+pub struct WritingSeveralKeys<'a>(&'a AtomicBool);
+
+impl Drop for WritingSeveralKeys<'_> {
+    fn drop(&mut self) {
+        self.0.store(false, Relaxed);
+    }
 }
 
 /// The command that may wait for the pool of replies, and those that want to.
@@ -44,10 +54,21 @@ impl<'a> Environment<'a> {
             finished: Mutex::default(),
             front: Mutex::default(),
             is_out_of_time: AtomicBool::new(false),
+            writes_several_keys: AtomicBool::new(false),
         }
     }
 
-    /// Call when a stopping node has time only for the commands whose turn has come.
+    /// Only for the command that [is first](ReplyMemory::wait_until_first), so there is one at a time.
+    pub fn write_several_keys(&self) -> WritingSeveralKeys<'_> {
+        self.writes_several_keys.store(true, Relaxed);
+        WritingSeveralKeys(&self.writes_several_keys)
+    }
+
+    pub fn writes_several_keys(&self) -> bool {
+        self.writes_several_keys.load(Relaxed)
+    }
+
+    /// Call when a stopping node, or a broken connection, has time only for the commands whose turn has come.
     pub fn give_no_more_turns(&self) {
         self.is_out_of_time.store(true, Relaxed);
     }

@@ -424,14 +424,18 @@ impl<'a> Pipeline<'a> {
         }
     }
 
-    /// Writes out the replies that are next and ready, and says whether there were any. `has_more` says that the client
-    /// has sent commands which have yet to start.
-    pub fn gather(&mut self, cx: &mut Context, output: &mut Output, has_more: bool) -> bool {
+    pub fn poll_futures(&mut self, cx: &mut Context) {
         while self.has_futures()
             && let Poll::Ready(Some(finished)) = self.running.poll_next_unpin(cx)
         {
             finished.into_iter().for_each(|it| self.take_finished(it));
         }
+    }
+
+    /// Writes out the replies that are next and ready, and says whether there were any. `has_more` says that the client
+    /// has sent commands which have yet to start.
+    pub fn gather(&mut self, cx: &mut Context, output: &mut Output, has_more: bool) -> bool {
+        self.poll_futures(cx);
         let of_jobs = std::mem::take(&mut *self.environment.finished.lock().unwrap());
         of_jobs.into_iter().for_each(|it| self.take_finished(it));
         let (depth, length) = (self.depth(), output.len());

@@ -93,6 +93,7 @@ impl Rename {
         }));
         holds.renew().await?;
         (execution.environment.client).ensure_present(&holds.found[OLD].decoded)?;
+        let _writing = execution.environment.write_several_keys();
         write_unless_changed(Attempt::of(execution, &self.to, &fill), holds, NEW).await?;
 
         let delete = Job::of(Command::of(Step::Delete));

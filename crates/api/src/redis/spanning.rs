@@ -20,6 +20,7 @@ use super::rename::Rename;
 use super::replies;
 use super::watch::{Version, Watched};
 use crate::limits::{MemoryPermit, Pool, ReplyMemory};
+use crate::presence::Stake;
 use crate::store::Failure;
 
 /// The most keys that a transaction may name, and that a connection may watch.
@@ -50,6 +51,8 @@ struct Part {
     outcome: Option<Outcome>,
     /// Otherwise that rehearsal's read and when it began, if it is small, ended while the client was there, and needs no turn.
     timely_read: Option<(Found, Instant)>,
+    /// That of its rehearsal's changes, if there were any.
+    stake: Option<Stake>,
     round: Round,
     reply: Vec<u8>,
 }
@@ -135,6 +138,10 @@ impl Exec {
                     rehearse_all(several, execution, None, permit).await?;
                     let presence = &execution.client().presence;
                     if !presence.is_certain() || presence.has_dropped_a_write() {
+                        // If any part would be dropped, none is written.
+                        if let Some(stake) = several.iter().filter_map(|it| it.stake).max() {
+                            execution.client().ensure_may_risk(stake)?;
+                        }
                         several.iter_mut().for_each(|it| it.timely_read = None);
                     }
                     apply_all(several, execution, None).await?;
@@ -198,6 +205,7 @@ impl Exec {
                 guard: guard.transpose()?.copied(),
                 outcome: None,
                 timely_read: None,
+                stake: None,
                 round: Round::Gains,
                 reply: Vec::new(),
             })
@@ -266,6 +274,7 @@ async fn apply_all(
         it.may_write() && (it.outcome.as_ref()).is_none_or(|it| !it.changes.is_empty())
     });
     parts.sort_by_key(|it| it.round);
+    let _writing = execution.environment.write_several_keys();
     let mut has_written = false;
     for round in parts.chunk_by_mut(|a, b| a.round == b.round && a.round != Round::Overflows) {
         let is_all_so_far = !has_written && round.len() == 1;
@@ -327,6 +336,10 @@ impl Part {
         let outcome = attempt.rehearse(found, holds.is_some()).await?;
         let max_cart_bytes = execution.environment.store.handle.cluster().max_cart_bytes;
         self.round = Round::of(&outcome, found, max_cart_bytes);
+        self.stake = (!outcome.changes.is_empty()).then(|| match self.job.as_adds() {
+            Some(_) => Stake::OnlyAdds,
+            None => Stake::of(&found.decoded, &outcome.changes),
+        });
         let ran = Ran {
             answers: outcome.answers.clone(),
             ..Ran::default()

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use cartwheel_harness::{Cluster, Spec};
 use serde_json::json;
+use socket2::SockRef;
 
 use crate::resp::Redis;
 use crate::scripts::eval;
@@ -370,6 +371,77 @@ fn a_move_that_watches_nothing_is_finished_if_its_client_closes_between_its_keys
     Ok(())
 }
 
+#[test]
+fn a_move_is_not_split_by_a_reset() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    cluster.slow_down(&[NODE], Duration::from_millis(50))?;
+    let mut reader = Redis::connect(cluster.node("west-1").redis_addr)?;
+    let transaction = "MULTI\r\nHINCRBY {#}to mug 1\r\nHDEL {#}from mug\r\nEXEC\r\n";
+    let watched = format!("WATCH {{#}}from\r\n{transaction}");
+    for (tag, commands) in [
+        ("plain", transaction),
+        ("watched", &watched),
+        ("rename", "RENAME {#}from {#}to\r\n"),
+    ] {
+        let mut mover = redis(&cluster)?;
+        mover.call(&format!("CART.ADD {{{tag}}}from mug 1 W 3"))?;
+        mover.send(commands.replace('#', tag).as_bytes())?;
+        let began = Instant::now();
+        while reader.say(&format!("EXISTS {{{tag}}}to"))? != ":1" {
+            ensure!(began.elapsed() < crate::PATIENCE, "{tag} has not begun");
+        }
+        SockRef::from(mover.0.get_ref()).set_linger(Some(Duration::ZERO))?;
+        drop(mover);
+        cluster.wait_for(&format!("the {tag} move to end"), |cluster| {
+            // A node that its machine has held up drops all commands of closed connections.
+            let reason = ["closed_during_pause"];
+            let dropped =
+                (cluster.client(NODE)).metric("cartwheel_client_rejections_total", &reason)?;
+            ensure!(dropped > 0.0 || reader.say(&format!("EXISTS {{{tag}}}from"))? == ":0");
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_transaction_whose_client_closes_before_its_first_write_is_made_only_if_it_only_adds()
+-> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut reader = redis(&cluster)?;
+    for (step, last_reply, from, to) in [
+        ("HDEL {t}from mug", "-TRYAGAIN", "[mug 1]", "[]"),
+        ("DEL {t}from", "-TRYAGAIN", "[mug 1]", "[]"),
+        ("HSET {t}from pen 1", "[:1 :1]", "[mug 1 pen 1]", "[mug 1]"),
+    ] {
+        let transaction = format!("MULTI\r\nHINCRBY {{t}}to mug 1\r\n{step}\r\nEXEC\r\n");
+        // A node that its machine has held up ends a closed connection with no answer.
+        let (tag, reply) = (0..10)
+            .map(|attempt| {
+                let tag = format!("{{{}{attempt}}}", &step[..3]);
+                reader.call(&format!("HSET {tag}from mug 1"))?;
+                let mut mover = redis(&cluster)?;
+                // The kernel holds the commands back, and sends them with the end of the stream.
+                SockRef::from(mover.0.get_ref()).set_tcp_cork(true)?;
+                let began = Instant::now();
+                mover.send(transaction.replace("{t}", &tag).as_bytes())?;
+                mover.0.get_ref().shutdown(Shutdown::Write)?;
+                ensure!(
+                    began.elapsed() < Duration::from_millis(100),
+                    "it may not have"
+                );
+                (0..3).try_for_each(|_| mover.receive().map(drop))?;
+                Ok((tag, mover.receive()?.to_string()))
+            })
+            .find_map(Result::ok)
+            .expect("one attempt is answered");
+        assert_has(reply, last_reply);
+        assert_eq!(reader.say(&format!("HGETALL {tag}from"))?, from);
+        assert_eq!(reader.say(&format!("HGETALL {tag}to"))?, to);
+    }
+    Ok(())
+}
+
 /// Six nodes, with the one in the east that owns the tag `t`, and the one there that does not.
 fn home_and_entry() -> Result<(Cluster, [&'static str; 2])> {
     let mut cluster = Cluster::start(Spec {
@@ -495,11 +567,10 @@ mod known_issues {
         });
     }
 
-    /// `send_and_close` is given a connection, a move to send on it, and a way to ask whether its first key has been written.
-    /// A try in which the close comes too early or too late proves nothing.
-    fn close_during_moves(
-        send_and_close: impl Fn(Redis, &[u8], &mut dyn FnMut() -> Result<bool>) -> Result<()>,
-    ) {
+    /// A try in which the close comes too late proves nothing.
+    #[test]
+    #[should_panic = "the mug is in both carts"]
+    fn a_move_that_reads_its_line_and_watches_nothing_is_not_split_by_a_close() {
         crate::known_issues::run(|| {
             let mut cluster = three_nodes()?;
             cluster.slow_down(&[NODE], Duration::from_millis(100))?;
@@ -509,41 +580,18 @@ mod known_issues {
                 reader.say(&format!("HSET {from} mug 1"))?;
                 let mut has_mug =
                     |key: &str| anyhow::Ok(reader.say(&format!("HEXISTS {key} mug"))? == ":1");
-                let transaction =
-                    format!("MULTI\r\nHINCRBY {to} mug 1\r\nHDEL {from} mug\r\nEXEC\r\n");
-                send_and_close(redis(&cluster)?, transaction.as_bytes(), &mut || {
-                    has_mug(&to)
-                })?;
-                thread::sleep(Duration::from_secs(3));
+                let steps = format!("HINCRBY {to} mug 1\r\nHGET {from} mug\r\nHDEL {from} mug");
+                let mut mover = redis(&cluster)?;
+                mover.send(format!("MULTI\r\n{steps}\r\nEXEC\r\n").as_bytes())?;
+                let began = Instant::now();
+                while !has_mug(&to)? && began.elapsed() < Duration::from_secs(10) {}
+                mover.0.get_ref().shutdown(Shutdown::Write)?;
+                while mover.receive().is_ok() {}
                 assert!(
                     !(has_mug(&to)? && has_mug(&from)?),
                     "the mug is in both carts"
                 );
             }
-            Ok(())
-        });
-    }
-
-    #[test]
-    #[should_panic = "the mug is in both carts"]
-    fn a_move_that_watches_nothing_is_not_split_by_a_reset() {
-        close_during_moves(|mut mover, transaction, is_half_done| {
-            mover.send(transaction)?;
-            let began = Instant::now();
-            while !is_half_done()? && began.elapsed() < Duration::from_secs(10) {}
-            Ok(socket2::SockRef::from(mover.0.get_ref()).set_linger(Some(Duration::ZERO))?)
-        });
-    }
-
-    #[test]
-    #[should_panic = "the mug is in both carts"]
-    fn a_move_that_watches_nothing_is_not_split_by_a_close_before_its_first_write() {
-        close_during_moves(|mut mover, transaction, _| {
-            // Corked, so that the commands and the end of the stream arrive together.
-            socket2::SockRef::from(mover.0.get_ref()).set_tcp_cork(true)?;
-            mover.send(transaction)?;
-            mover.0.get_ref().shutdown(Shutdown::Write)?;
-            while mover.receive().is_ok() {}
             Ok(())
         });
     }
