@@ -186,10 +186,19 @@ impl Review<'_> {
             Lifetime::all_in(self.delta).filter_map(|(dots, it)| it.addendum(dots, copies));
         let mut signs = Vec::from_iter(addenda.map(|it| it.at_its_own_dot()));
         if self.renewal.is_none() {
-            // A deadline whose lines have all ended was given to a cart that may have been emptied meanwhile.
+            // A deadline whose lines have all ended was given to a cart that may have been emptied meanwhile. If that cart has
+            // another line, it counts as given now, and the removal of that line will find it.
             let ended = copies.ended();
-            let is_late =
-                |it: &Lifetime| !it.covered.is_empty() && it.covered.without(&ended).is_empty();
+            let has_its_cart = |own: &Lifetime| {
+                Timeline::at(copies, self.clock).has_line(|(dots, line)| {
+                    line.born.is_some_and(|born| own.was_given_to(born))
+                        && !own.hidden.has_seen_any(dots)
+                        && !self.delta.has_seen_any(dots)
+                })
+            };
+            let is_late = |it: &Lifetime| {
+                !it.covered.is_empty() && it.covered.without(&ended).is_empty() && !has_its_cart(it)
+            };
             let late = Lifetime::all_in(self.delta).filter(|(_, it)| is_late(it));
             let late = Row::killing(late.map(|(dots, _)| dots));
             signs.extend([Sign::Drop.on(dropped), Sign::Flag.on(&late)]);

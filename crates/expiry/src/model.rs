@@ -19,6 +19,7 @@ use super::{
 const SEEDS: u64 = 2000;
 const OWNERS: usize = 3;
 const NODES: usize = 5;
+const ALL: &[usize] = &[0, 1, 2, 3, 4];
 /// Milliseconds between two requests.
 const STEP: u64 = 2000;
 
@@ -543,7 +544,6 @@ impl World {
 
 #[test]
 fn renewals_of_an_empty_cart_beyond_a_cut_leave_the_next_cart_its_deadline() {
-    const ALL: &[usize] = &[0, 1, 2, 3, 4];
     for renewals in 0..4 {
         let mut world = World::default();
         world.add([0, 1]);
@@ -560,6 +560,70 @@ fn renewals_of_an_empty_cart_beyond_a_cut_leave_the_next_cart_its_deadline() {
         assert_eq!(world.view(ALL).lines, Lines::from([line]), "{renewals}");
         world.now += 1;
         assert_eq!(world.view(ALL).lines, Lines::new(), "{renewals}");
+    }
+}
+
+const QUORUMS: [Pair; 6] = [[0, 1], [1, 0], [0, 2], [2, 0], [1, 2], [2, 1]];
+
+/// A renewal reads a cart of one line. Before it is saved, a second line is added, and so many are removed, oldest first.
+/// The digits of `choice` say which owners each write reaches.
+fn renewal_across_a_swap(choice: usize, removals: u32, has_a_deadline: bool) -> World {
+    let nodes = |write: u32| QUORUMS[choice / 6_usize.pow(write) % 6];
+    let (mut world, random) = (World::default(), &mut Rng::with_seed(0));
+    let first = world.add([0, 1]);
+    if has_a_deadline {
+        world.renew_on(ALL);
+    }
+    world.spread(ALL);
+    world.begin(format_args!("a renewal reads"));
+    let renewal = world.read([0, 1]);
+    let second = world.add(nodes(0));
+    world.amend(random);
+    for (write, line) in (2..2 + removals).zip([first, second]) {
+        world.begin(format_args!("remove {:?} {line}", nodes(write)));
+        let (read, field) = (world.read(nodes(write)), line.to_string().as_bytes().into());
+        world.write(
+            nodes(write),
+            Some(&read.context),
+            vec![Change::Remove { field }],
+        );
+        world.amend(random);
+    }
+    world.begin(format_args!("it is saved {:?}", nodes(1)));
+    let change = renewal
+        .moment
+        .assigning(Deadline::At(Timestamp(2000 * STEP)));
+    world.write(nodes(1), Some(&renewal.context), vec![change]);
+    world.amend(random);
+    world
+}
+
+#[test]
+fn a_renewal_holds_although_the_only_line_that_it_saw_is_swapped_for_another() {
+    for (choice, has_a_deadline) in (0..6_usize.pow(3)).flat_map(|it| [(it, false), (it, true)]) {
+        let mut world = renewal_across_a_swap(choice, 1, has_a_deadline);
+        world.now = 2000 * STEP;
+        assert_eq!(world.view(ALL).lines.len(), 1, "{:?}", world.log);
+        world.now += 1;
+        assert_eq!(world.view(ALL).lines.len(), 0, "{:?}", world.log);
+    }
+}
+
+#[test]
+fn a_renewal_whose_cart_is_emptied_before_it_is_saved_takes_no_later_add_beyond_a_cut() {
+    for (choice, has_a_deadline) in (0..6_usize.pow(4)).flat_map(|it| [(it, false), (it, true)]) {
+        for owner in 0..OWNERS {
+            let mut world = renewal_across_a_swap(choice, 2, has_a_deadline);
+            let line = world.add([owner, OWNERS]);
+            world.amend(&mut Rng::with_seed(0));
+            world.now = 3000 * STEP;
+            assert_eq!(
+                world.view(ALL).lines,
+                Lines::from([line]),
+                "{:?}",
+                world.log
+            );
+        }
     }
 }
 
