@@ -273,7 +273,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 ### Wrong answers
 
 - [A retried put shows beside what replaced it](bug-retried-put-shows-beside-its-successor.md) (open).
-- [Two retries beyond a split take the next cart's deadline](bug-retries-drop-the-next-deadline.md) (open).
+- [Two retries beyond a split take the next cart's deadline](bug-retries-drop-the-next-deadline.md) (fixed): a blank deadline leaves no sign on another.
+- [A renewal that raced with an edit left its cart no deadline](bug-renewal-races-a-swap.md) (fixed).
 - [The systemd unit hid the device that tells of snapshots](bug-unit-hides-vmclock.md) (fixed, untried).
 - [`can-stop` took silence for yes, and a new disk for the old one](bug-can-stop-takes-silence-for-yes.md) (fixed).
 - [`can-stop` relied on full disks](bug-can-stop-relies-on-full-disks.md) (fixed).

@@ -37,11 +37,11 @@ At first a keeper stopped sifting as soon as it passed over an entry. Independen
 A handover takes one more local round trip if there has been an add in the last 30 s, and waits for any read of a line that is under way. An edit whose home lacked lines sends them, if they fit in a packet.
 All of it needs level 12.
 
-## What is left
+## A leaver's last add
 
-On real nodes, 4 of 45,517 adds through 14 joins and 14 leaves shared a number with another. Each came through the leaver as its leave ended. Independent testing by a model found it, and it is open.
+On real nodes, 4 of 45,517 adds through 14 joins and 14 leaves shared a number with another. Each came through the leaver as its leave ended. Independent testing by a model found it.
 
-**The cause.** A node that hears that a member has left drops its channel's session with it (`Peers::forget`). But the leaver still serves its clients for a moment. The simulator shows two ways to a later sum, and real nodes show both delays:
+**The cause.** A node that heard that a member had left dropped its channel's session with it (`Peers::forget`). But the leaver still serves its clients for a moment. The simulator shows two ways to a later sum, and real nodes show both delays:
 
 | The keeper hears while the leaver's add | Then | Answered after |
 |---|---|---|
@@ -49,16 +49,14 @@ On real nodes, 4 of 45,517 adds through 14 joins and 14 leaves shared a number w
 | reads its line | The `Sift` never reaches the keeper, and is not sent again. At its deadline the add is answered with all that it read | 1.9 s |
 
 The first guess was that a keeper sifts nothing for a node that is no member. That is wrong: an add that begins after the keeper has heard is sifted, and gets the right sum.
-No fix was tried. Sending the `Sift` again would mend only the second row. Keeping the session until the leaver has exited might mend both.
+Sending the `Sift` again would mend only the second row.
 
-**The metric counts it, but only on the leaver.** In 7 real leaves, scraped every 50 ms, the leaver's count rose each time, by 1 to 7, and no other count in its data center did. Its `/metrics` closed 0.05 to 0.3 s after the last rise that was seen.
-The second row is counted long after that.
+**The fix.** A keeper keeps its session with a leaver until 2 s after that node last asked it for a turn (`serve/peers/parting.rs`). All else is forgotten at once, and the leaver's later states are ignored. Other nodes, and any node that hears of a removal, still hang up at once.
+The cost is a session that may be probed for 2 s after its peer has exited.
 
-**The search of features** takes a metric that cannot be read for one that rose, so it already bore nearly all of this. In 16 leaves it did so up to a scrape 0.01 to 0.49 s before it retired the leaver, and in one a command began as late as that.
-For that last stretch it now excuses only a story with an add that the leaver answered. It was never seen to fail there.
+**What is left.** If the key's keeper changes in that same moment, the handover passes over the leaver, as it does any entry that is gone. Only the leaver counts that lost turn, and its `/metrics` closes within 0.3 s.
 
-`an_add_that_is_under_way_as_its_nodes_leave_ends_is_told_its_own_sum` is the expected failure: 9 of its 24 moments give a wrong sum. `a_leaver_counts_each_of_its_wrong_sums_as_a_lost_turn` holds the metric to them,
-and `a_leavers_add_has_its_turn_before_and_after_the_others_hear_that_it_has_left` is the control.
+`an_add_that_is_under_way_as_its_nodes_leave_ends_is_told_its_own_sum` had a wrong sum at 9 of its 24 moments, and now has none, and no lost turn. Hanging up at once is a planted bug.
 
 ## Tests
 

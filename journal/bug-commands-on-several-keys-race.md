@@ -64,6 +64,12 @@ A record of the rest of the command, which others would finish, was not built: e
 A transaction that watches nothing reads each key again for its write, and dropped a removal if the client had gone by then. Once another key has been written, it now makes that write from its rehearsal's read, which ended while the client was there. So it takes nothing that was added since.
 `a_move_that_watches_nothing_is_finished_if_its_client_closes_between_its_keys` fails without that. It keeps up to 8 KiB for each key. A larger key, or commands that need their turn, are still dropped.
 
-Independent testing of that fix by a model found two more ways, which are as old and stay open: a reset, and a close during the rehearsal. After the latter the add is made, as for any client that half closes, and no read is early enough for the removal.
-Neither cure was tried. The first needs the transaction to outlive its connection, and the second must refuse the whole before its first write.
-`a_move_that_watches_nothing_is_not_split_by_a_reset` and `a_move_that_watches_nothing_is_not_split_by_a_close_before_its_first_write` are expected to fail.
+Independent testing of that fix by a model found two more ways, which were as old:
+
+| Way | Now |
+|---|---|
+| A reset ended the connection's task, and its commands with it. That could also split a `RENAME`, or a transaction that watches | A broken connection waits up to 20 s for a command that has begun to write several keys. It starts no other, and a pause of the node ends the wait, so that nothing runs late |
+| After a close during the rehearsal the add was made, as for any client that half closes, and no read was early enough for the removal | If any key's write would be dropped, the whole is refused before the first |
+
+`a_move_is_not_split_by_a_reset` and `a_transaction_whose_client_closes_before_its_first_write_is_made_only_if_it_only_adds` fail without these.
+`a_move_that_reads_its_line_and_watches_nothing_is_not_split_by_a_close` is expected to fail. To finish that from an old read would apply a condition out of its turn.
