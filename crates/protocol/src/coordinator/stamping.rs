@@ -31,6 +31,8 @@ pub(super) struct Stamping {
     is_reviewed: bool,
     /// The records that a correction has ended. They are no part of what the client wrote.
     ended: Row,
+    /// The flags that go beside its delta until its review, and so need no round of their own.
+    pub early_flags: Option<Box<Row>>,
     pub renewed: Option<Renewed>,
     /// Its home has stored an earlier attempt.
     pub is_retry: bool,
@@ -161,9 +163,28 @@ impl Stamping {
 
     /// What the write has yet to save, if most owners may have missed it.
     pub fn flags(&self, delta: &Row, context: Option<&Context>, allocation: &Allocation) -> Row {
-        match self.rules == Rules::Signs && self.occasion.is_some() {
+        let has_sent_them = self.is_reviewed || self.early_flags.is_some();
+        match self.rules == Rules::Signs && self.occasion.is_some() && !has_sent_them {
             true => expiry::flags(delta, context, allocation),
             false => Row::default(),
+        }
+    }
+
+    /// Call each time that its delta is sent. A write that knows of a deadline is to be reviewed before its own flags shake that.
+    pub fn flag_early(
+        &mut self,
+        is_cut_off: bool,
+        delta: &Row,
+        context: Option<&Context>,
+        allocation: &Allocation,
+    ) {
+        self.early_flags = None;
+        if is_cut_off
+            && context.is_some_and(|it| !it.last_field().is_some_and(is_expiry_field))
+            && !expiry::is_involved(delta)
+        {
+            let flags = self.flags(delta, context, allocation);
+            self.early_flags = (!flags.is_empty()).then(|| flags.into());
         }
     }
 
@@ -200,6 +221,10 @@ impl Stamping {
         };
         let mut correction = review.correction();
         correction.ended = correction.ended.merge(flags);
+        let is_amended = correction.stamp.is_some() || !correction.ended.is_empty();
+        if let Some(saved) = self.early_flags.take() {
+            correction.ended = correction.ended.merge(&saved);
+        }
         let is_long_past = |end: Timestamp| {
             Duration::from_millis(now.time.max(findings.clock).0.saturating_sub(end.0))
                 >= RENEWAL_GRACE
@@ -216,7 +241,7 @@ impl Stamping {
             *delta = delta.merge(&correction.ended);
         }
         self.ended = correction.ended;
-        correction.stamp.is_some() || !self.ended.is_empty()
+        is_amended
     }
 
     pub fn token(&self, delta: &Row) -> Row {

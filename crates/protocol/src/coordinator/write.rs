@@ -147,7 +147,7 @@ impl Writing {
             riders,
             since,
             ..
-        } = &self.convoy;
+        } = &mut self.convoy;
         if riders.is_empty() {
             return self.end(local, desk);
         }
@@ -171,6 +171,10 @@ impl Writing {
                 recount::tell_of_read(local, &basis.0.reading);
             }
             let (save, bytes) = self.save.get_or_insert_with(|| {
+                if riders.iter().any(Writer::has_context) {
+                    let is_cut_off = writers::is_cut_off(local, route);
+                    riders.iter_mut().for_each(|it| it.flag_early(is_cut_off));
+                }
                 let delta = writers::pack(&route.key, riders);
                 let (bytes, reported) = (delta.bytes(), writers::fields_to_report(riders));
                 (

@@ -390,6 +390,12 @@ impl Writer {
         Some(context)
     }
 
+    /// Call each time that its delta is sent.
+    pub fn flag_early(&mut self, is_cut_off: bool) {
+        let context = self.context.as_ref();
+        (self.stamping).flag_early(is_cut_off, &self.delta, context, &self.allocation);
+    }
+
     /// Gets ready to go round again, if its replicas have shown that it stands otherwise to a deadline than it seemed to.
     pub fn amend(&mut self, findings: &Findings, now: Instant, was_degraded: bool) -> bool {
         let (delta, allocation) = (&mut self.delta, &self.allocation);
@@ -462,6 +468,14 @@ fn may_miss_a_merge(local: &Local, key: &Key, w: Option<usize>) -> bool {
     is_minority(local, w) || local.owners_of(key).iter().any(is_late)
 }
 
+/// Whether so many owners are silent that a write is all but sure to be degraded.
+pub(super) fn is_cut_off(local: &Local, Destination { key, w, .. }: &Destination) -> bool {
+    let owners = local.owners_of(key);
+    let is_in_reach = |it: &&NodeId| local.peers.link(**it) != Standing::Silent;
+    let in_reach = owners.iter().filter(is_in_reach).count();
+    in_reach < *w && 2 * in_reach < owners.len()
+}
+
 fn is_minority(local: &Local, w: Option<usize>) -> bool {
     w.unwrap_or(local.settings.w) <= local.view.replicas() / 2
 }
@@ -506,10 +520,12 @@ pub(super) fn fields_to_report(writers: &[Writer]) -> SmallVec<[Field; 1]> {
 
 /// Merges the deltas of writers who all have their dots.
 pub(super) fn pack(key: &Key, writers: &[Writer]) -> Delta {
+    let flags = (writers.iter()).filter_map(|it| it.stamping.early_flags.as_deref());
     let delta = Row::merge_all(
         &mut writers
             .iter()
             .map(|writer| writer.delta.clone())
+            .chain(flags.cloned())
             .collect::<SmallVec<[_; 1]>>(),
     );
 

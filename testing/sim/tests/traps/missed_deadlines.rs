@@ -50,6 +50,47 @@ fn notice_the_cut(cluster: &mut Cluster, via: Host, key: &Key) {
     cluster.run_for(seconds(3));
 }
 
+#[test]
+fn an_edit_on_the_small_side_saves_its_flag_with_no_second_round() {
+    let key = cart("k");
+    for edit in [CHECKOUTS[0], CHECKOUTS[1], |read| set(read, "mug", 3)] {
+        let (mut cluster, [_, small]) = mug_and_a_cut(&key, None);
+        cluster.save(small, &key, add("cup", 1));
+        let read = cluster.read(small, &key);
+        let rounds = cluster.counters().get("short_writes");
+        cluster.save(small, &key, edit(read));
+        assert_eq!(cluster.counters().get("short_writes") - rounds, 1);
+        let has_flag = |it: &Host| !Sign::Flag.all_in(&cluster.stored(*it, &key)).is_empty();
+        assert!(cluster.hosts().filter(has_flag).count() >= 2);
+    }
+}
+
+#[test]
+fn an_edit_on_the_large_side_saves_no_flag() {
+    let key = cart("k");
+    let (mut cluster, [large, _]) = mug_and_a_cut(&key, None);
+    (0..2).for_each(|_| notice_the_cut(&mut cluster, large, &key));
+    assert!(Sign::Flag.all_in(&cluster.stored(large, &key)).is_empty());
+}
+
+#[test]
+fn a_first_deadline_takes_no_add_after_a_checkout_that_knew_of_the_cut() {
+    let key = cart("k");
+    for checkout in CHECKOUTS {
+        let (mut cluster, [large, small]) = mug_and_a_cut(&key, None);
+        cluster.save(small, &key, add("mug", 1));
+        renew(&mut cluster, large, &key, 60);
+        cluster.run_for(seconds(2));
+        let read = cluster.read(small, &key);
+        cluster.save(small, &key, checkout(read));
+        cluster.run_for(seconds(2));
+        cluster.save(large, &key, add("pen", 1));
+        heal(&mut cluster);
+        cluster.run_for(seconds(70));
+        assert_eq!(cluster.shows(large, &key), "1 pen");
+    }
+}
+
 /// The clear cannot see the renewal, and the pen is added beside a mug that still shows, under that renewal.
 #[test]
 fn an_edit_that_could_not_see_a_clear_puts_no_later_add_under_the_old_deadline() {
