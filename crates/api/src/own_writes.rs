@@ -241,7 +241,8 @@ impl<'a> OwnWrites<'a> {
             let has_left_text = |add: &Change| matches!(add, Change::Add { field, .. } if node::why_no_number(&own.row, [field].into_iter()).is_some());
             own.is_degraded
                 && (own.is_only_dots
-                    || !(own.row.ended().is_empty() || adds.iter().any(has_left_text)))
+                    || !(own.row.spans().eq(own.row.live_spans())
+                        || adds.iter().any(has_left_text)))
         };
         memory.notes.dots_of(key, Among::Degraded).next().is_some()
             || memory.keys.get_mut(key).is_some_and(may_have_removed)
