@@ -468,12 +468,15 @@ fn may_miss_a_merge(local: &Local, key: &Key, w: Option<usize>) -> bool {
     is_minority(local, w) || local.owners_of(key).iter().any(is_late)
 }
 
-/// Whether so many owners are silent that a write is all but sure to be degraded.
-pub(super) fn is_cut_off(local: &Local, Destination { key, w, .. }: &Destination) -> bool {
+/// Whether a write is all but sure to be degraded. Only an owner's view of the others is fresh, and a write that must wait for a heal may be full.
+pub(super) fn is_cut_off(local: &mut Local, Destination { key, w, .. }: &Destination) -> bool {
     let owners = local.owners_of(key);
     let is_in_reach = |it: &&NodeId| local.peers.link(**it) != Standing::Silent;
     let in_reach = owners.iter().filter(is_in_reach).count();
-    in_reach < *w && 2 * in_reach < owners.len()
+    in_reach < *w
+        && 2 * in_reach < owners.len()
+        && owners.contains(&local.me)
+        && local.peers.has_prompt(*w, local.view.present())
 }
 
 fn is_minority(local: &Local, w: Option<usize>) -> bool {

@@ -74,6 +74,29 @@ fn an_edit_on_the_large_side_saves_no_flag() {
 }
 
 #[test]
+fn an_edit_that_waits_for_the_heal_saves_a_flag_only_if_it_is_degraded() {
+    let key = cart("k");
+    let (mut cluster, [owner, ..]) = nine(&key);
+    cluster.save(owner, &key, add("mug", 1));
+    let read = cluster.read(owner, &key);
+    let owners = cluster.owners(&key);
+    for other in cluster.hosts().filter(|it| !owners.contains(it)) {
+        cluster.crash(other);
+    }
+    cluster.isolate(&[owner]);
+    cluster.begin(owner, &key, add("cup", 1));
+    cluster.run_for(seconds(2));
+    cluster.begin(owner, &key, remove(read, "mug"));
+    cluster.run_for(millis(10));
+    heal(&mut cluster);
+    assert_eq!(cluster.shows(owner, &key), "1 cup");
+    assert_eq!(
+        Sign::Flag.all_in(&cluster.stored(owner, &key)).is_empty(),
+        cluster.counters().get("writes_amended") == 0
+    );
+}
+
+#[test]
 fn a_first_deadline_takes_no_add_after_a_checkout_that_knew_of_the_cut() {
     let key = cart("k");
     for checkout in CHECKOUTS {
