@@ -285,6 +285,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A removal behind a slow link lost its `expires_in`](bug-slow-removal-drops-its-lifetime.md) (fixed): a slow read passed for a repeat.
 - [An export held carts that had never existed](bug-export-mixes-two-reads.md) (fixed): it laid one read over another.
 - [A renewal that saw no cart cost the cart its deadline](bug-blind-renewal-shakes-a-deadline.md) (fixed).
+- [A cut-off side saved every edit twice](bug-edits-saved-twice-in-a-cut.md) (fixed for carts with no deadline).
 - [A merge was refused while its connection wrote to the guest](bug-merge-refused-on-a-shared-connection.md) (fixed): it now looks only for writes from before it began.
 - [Two checkouts both got the cart as its owner changed](bug-two-keepers-in-a-move.md) (fixed): the former keeper hands its turns over.
 - [A rolling change of R and W read stale](bug-rolling-change-of-quorums.md) (fixed): members tell each other their quorums.

@@ -26,7 +26,7 @@ Times are late less often, but let clocks decide what is lost. Only signs lose n
 
 ## What it costs
 
-- A degraded removal, edit or deadline takes one more round among the nodes in reach. Plain adds take none.
+- A degraded removal, edit or deadline takes one more round among the nodes in reach. Plain adds take none. Nor, [mostly](bug-edits-saved-twice-in-a-cut.md), does an edit of a cart with no deadline.
 - Each kind of sign is one more run for each lane, of about three bytes, for good.
 - After a split [a line can stay until the next deadline is given](../docs/known-issues.md#a-cart-can-lose-its-deadline-in-a-split). One story that passed now fails, and is a known issue: the small side adds a pen and then removes the only older line.
   The merged row does not say which of the two came first, and in the other order the pen must stay.
