@@ -8,7 +8,7 @@
 
 **Cause.** Not known.
 
-**Fix.** None. Two simulator stories, with the removal of a real member and with a restart before that, did not show it.
+**Fix.** None. Two simulator stories, with the removal of a real member and with a restart before that, did not show it. Nor did twelve later variants on real nodes, with three or six owners, and real or injected cuts. The script that first showed it is lost.
 
 **Cost.** None.
 

@@ -6,6 +6,7 @@
 mod bounds;
 mod changes;
 mod leases;
+mod leaves;
 mod load;
 mod refusals;
 mod refused_sets;
