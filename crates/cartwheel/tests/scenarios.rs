@@ -88,9 +88,10 @@ mod known_issues {
     #[test]
     #[should_panic = "the rejoin sent too much"]
     fn a_data_center_rejoins_for_three_times_the_size_of_what_changed() {
-        if let Err(error) = super::try_to_run(
-            "rejoin --partitions 32 --carts 1500 --rate 2000 --before 1 --outage 9 --after 1",
-        ) {
+        let rejoin =
+            "rejoin --partitions 32 --carts 1500 --rate 2000 --before 1 --outage 9 --after 1";
+        // Runs send 3.2 to 4.3 times that size, so one could meet the target by luck. A fix must meet it three times in a row.
+        if let Err(error) = (0..3).try_for_each(|_| super::try_to_run(rejoin)) {
             let misses = error.to_string();
             let is_only_bytes = misses.starts_with("Background bytes") && !misses.contains("; ");
             assert!(is_only_bytes, "{error:?}");
