@@ -35,3 +35,21 @@ The kill comes later, and seldom finds much unsaved. With a slow disk it sometim
 ## Test
 
 `a_new_owner_that_crashes_fetches_again_only_what_it_had_not_saved` takes over the kill with unsaved rows. It runs in the simulator, and counts the rows exactly.
+With a patch that makes a restarted node fetch its whole move again, it fails, and so did the live test, in four runs of four, at 1.64 to 1.68.
+
+## The margins
+
+These runs had one, two or four cores. Some had slow fsyncs, and twelve of the churn test shared two cores with two other copies.
+
+| Test | Runs | Measured | Limit |
+|---|--:|---|---|
+| Churn: join and leave | 51 | 1.13 to 1.33 | 1.5 |
+| Churn: join and crash | 51 | 1.16 to 1.39 | 1.5 |
+| Churn: leave and interrupted join | 51 | 1.16 to 1.32 | 1.5 |
+| Repair | 22 | 0.35 to 2.19 | 4.8 |
+| Rejoin, which is expected to miss 3 | 32 | 3.20 to 4.29 | 5 |
+| The hot cart's context, on two cores | 26 | 2,626 to 3,688 bytes | 4,096 |
+| The same on one core, which is an overload | 10 | 3,059 to **4,123** bytes | 4,096 |
+
+The rejoin could meet its target by luck, which would fail CI. It must now meet it three times in a row to count as fixed. The hot cart's failure was not traced, but looks like [an open bug](bug-metadata-grows.md).
+[The first two rounds send a little that they need not](bug-new-owner-lists-its-rows.md#what-is-left).

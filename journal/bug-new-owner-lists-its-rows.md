@@ -26,4 +26,10 @@ One more comparison for each pair of owners, and a walk if writes are in flight.
 ## What is left
 
 It is not what the live test meets, whose first round sent 1.30 times what moved before the fix, and 1.28 after, in one run each.
-Nor is it work left over from loading the carts: in a run of seven rounds, the three joins beside a leave sent 1.30, 1.26 and 1.20 times, and the other rounds 1.15 to 1.21. The cause of that difference was not found.
+Nor is it work left over from loading the carts: in a run of seven rounds, the three joins beside a leave sent 1.30, 1.26 and 1.20 times, and the other rounds 1.15 to 1.21.
+
+The difference is a listing after all: about 21,000 keys in a first round that sends 1.3 times, and under 3,000 in one that sends 1.17. The lower figure comes on slow machines, whose nodes find some cursors unknown.
+We infer that those cursors date from the founding's census, when neither end had a row, and last until the log is first trimmed, after 20 s.
+
+When a join and a crash move the same partition in two data centers, a new owner may fetch rows twice: at worst 2,200 of 23,600, with slow disks. We infer that it pulls from the other new owner while it walks an old one.
+Neither has been fixed.
