@@ -1,7 +1,7 @@
 //! Which of a cart's lines have expired. It depends only on the row and the time.
 //!
 //! A deadline takes a line if its writer saw that line, or if it was given to the line's cart and the line was
-//! made before it passed.
+//! made before it passed. A retried write counts as made with its last attempt.
 //!
 //! Each deadline is a stretch of time, and stretches that touch form one **spell**. The cart expires at the end of each
 //! spell. So a renewal that turns up late undoes an expiry just by being merged, if it was made in time:
@@ -180,8 +180,11 @@ impl<'a> Timeline<'a> {
             Deadline::At(made) <= sure_end && spell.lifetimes().any(was_for)
         };
         let (mut in_time, mut foreign, mut amended) = (Vec::new(), Vec::new(), Vec::new());
-        for (_, span, stamp) in self.left().live_stamps() {
+        let (has_twins, mut late) = (self.left().aliases().next().is_some(), Vec::new());
+        for (field, span, stamp) in self.left().live_stamps() {
             let Some(stamp) = stamp else { continue };
+            // A string may be a login, which must end.
+            late.extend((has_twins && end < stamp.made && field != STRING_FIELD).then_some(span));
             amended.extend((stamp.is_amended && !was_under_it(stamp)).then_some(span));
             if !is_for(stamp) && !has_joined(stamp) {
                 foreign.push(span);
@@ -206,6 +209,8 @@ impl<'a> Timeline<'a> {
         let plain = first_among(&Row::killing(foreign));
         let spared = strings().filter(|(_, string)| plain.is_some_and(|plain| plain < *string));
         let in_time = Row::killing(in_time).without(&Row::killing(spared.map(|(dots, _)| dots)));
+        // Twins end together, and the later attempt may be the only one that was answered.
+        let in_time = in_time.without(&self.left().and_twins(&Row::killing(late)));
         let mut taken = Row::merge_all(&mut [spell.covered(), in_time, expired]);
         // But an earlier one, which a `SET` could not see and so could not replace, must not show again.
         let is_taken = |(dots, _): &(Span, Assignment)| meets(&taken, *dots);
