@@ -360,6 +360,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Racing first adds lost the deadline](bug-racing-first-adds.md) (fixed): two writes in one delta passed for one.
 - [A write at the deadline left its key with none](bug-write-at-the-deadline.md) (fixed): it rested on the old key, and began a new one.
 - [A login after a checkout expired with the old cart](bug-login-after-a-checkout-expires.md) (fixed): a graft never knew which cart it joined.
+- [A retry that began a new cart expired with its first attempt](bug-retry-expires-with-its-first-attempt.md) (fixed): the later attempt now counts, so a line can be late.
+- [A merge with `max` or `plain` lost units as the shopper's cart expired](bug-max-at-the-shoppers-deadline.md) (fixed): it now sends the rest to her next cart.
 - [A merged line expired with a deadline that no read showed](bug-merged-line-beside-an-expired-cart.md) (fixed): an earlier cart's lines passed for that deadline's.
 - [The token of a write with `expires_in` lacked its deadline](bug-token-omits-the-deadline.md) (fixed): it was that of the changes alone.
 - [`expires_in` missed its own add](bug-expires-in-misses-its-add.md) (fixed): the deadline came from a read that lacked the add.

@@ -196,6 +196,14 @@ impl Attempt {
         self.receipt.map(of_key).unwrap_or_default()
     }
 
+    /// The `clearing` of its last step, if what the terms left out of the graft has been sent after all.
+    pub fn having_sent_all(&self, clearing: Row) -> Row {
+        match Moves::of(&clearing).with_nothing_unsent(self.next_dot) {
+            Some(record) => clearing.before(&record).merge(&record),
+            None => clearing,
+        }
+    }
+
     /// The delta that takes the attempt's claim back, if it has one to take back. It must not be saved once a graft has been sent.
     pub fn withdrawal(&self) -> Row {
         let own = self

@@ -136,6 +136,13 @@ impl<'a> Moves<'a> {
         }
     }
 
+    /// The move at a dot, with no units noted as [unsent](Notes::unsent). It must not have been saved yet.
+    pub(crate) fn with_nothing_unsent(self, dot: Span) -> Option<Row> {
+        let (_, mut record) = self.open.into_iter().find(|it| it.0 == dot)?;
+        record.notes.unsent = Row::default();
+        Some(record.at(dot))
+    }
+
     fn all(&self) -> impl Iterator<Item = &Move> + Clone {
         self.open.iter().map(|(_, it)| it)
     }

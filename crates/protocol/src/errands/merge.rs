@@ -5,11 +5,13 @@
 //! degraded, and moves what it can see. Either way it leaves [a record](Moves), by which the store corrects it.
 //!
 //! Both carts are held (`holds.rs`) for the last read and the writes that follow from it, so no edit in this data center comes between.
+//! The shopper's deadline can, and `remainder.rs` makes up for that.
 
 use cartwheel_causal::{Attempt, Change, KeyType, Moves, Receiver, Row, Step, Terms, Timestamp};
 use cartwheel_ring::Key;
 
 use super::holds::Holds;
+use super::remainder::Remainder;
 use crate::expiry;
 use crate::{Edit, Evidence, Found, Level, Read, Refusal, Reply, Request, Saved, Source, Write};
 
@@ -115,6 +117,7 @@ struct Move<Permit> {
     graft: Row,
     /// Says which cart the graft joins, if a read could tell.
     stamp: Option<Change>,
+    remainder: Option<Box<Remainder>>,
     clearing: Row,
     /// The clearing leaves no line that the guest had when the attempt began.
     empties: bool,
@@ -144,7 +147,7 @@ impl Merge {
         );
         attempt.terms = self.terms.clone();
         attempt.are_removals_dated = door.level() >= Level::V12;
-        let planned = match self.claim(door, holds, &mut attempt).await {
+        let mut planned = match self.claim(door, holds, &mut attempt).await {
             Ok(planned) => planned,
             Err(failure) => {
                 holds.release(door).await;
@@ -167,10 +170,23 @@ impl Merge {
         };
         if !planned.graft.is_empty() {
             let mut saved = holds
-                .write(door, write(&self.cart, planned.graft, planned.stamp))
+                .write(
+                    door,
+                    write(&self.cart, planned.graft, planned.stamp.clone()),
+                )
                 .await?;
             door.remember(&self.cart, &mut saved);
             merged.degraded |= saved.degraded;
+            if let Some(remainder) = planned.remainder
+                && (remainder.is_due(door, &self.cart, &mut merged.degraded)).await
+            {
+                let token = saved.token;
+                saved = (door.write(write(&self.cart, remainder.lines, planned.stamp))).await?;
+                door.remember(&self.cart, &mut saved);
+                merged.degraded |= saved.degraded;
+                saved.token = saved.token.merge(&token);
+                planned.clearing = attempt.having_sent_all(planned.clearing);
+            }
             merged.saved = Some(saved);
         }
         if !planned.clearing.is_empty() {
@@ -201,6 +217,7 @@ impl Merge {
         let (mut first_lines, mut chosen) = (None, Row::default());
         for reads in 0..MOST_READS {
             attempt.takes_latecomers = reads < READS_FOR_LATECOMERS;
+            let began = door.timestamp();
             let carts = self.read(door, holds, attempt.has_claimed()).await?;
             let guest = &*carts.guest.decoded;
             let first_lines = first_lines.get_or_insert_with(|| expiry::dots_of_lines(guest));
@@ -239,6 +256,7 @@ impl Merge {
                     mut graft,
                     mut clearing,
                 } => {
+                    let mut whole = None;
                     if self.terms.depend_on_the_shopper() && graft.has_contents() {
                         let shopper = carts
                             .shopper
@@ -247,7 +265,7 @@ impl Merge {
                         let shopper = shopper.ok_or(Inexact::ShopperUnread)?;
                         door.ensure_seen_in(&to_cart, &shopper.decoded)?;
                         attempt.is_degraded |= shopper.degraded;
-                        graft = self.terms.fit(&graft, guest, &shopper.decoded);
+                        graft = self.terms.fit(whole.insert(graft), guest, &shopper.decoded);
                     }
                     if let Some(shopper) = &carts.shopper {
                         let limit = door.max_cart_bytes();
@@ -275,8 +293,13 @@ impl Merge {
                         graft = graft.merge(&correction.taking);
                         clearing = clearing.merge(&correction.taken);
                     }
-                    let shopper = carts.shopper.filter(|it| !it.degraded);
                     let after = stored.merge(&clearing);
+                    let remainder = whole.zip(carts.shopper.as_ref()).and_then(|(whole, it)| {
+                        let moved = guest.without(&Row::killing(after.hiding_moves().live_spans()));
+                        let leaving = whole.only_fields(moved.lines().map(|line| line.field));
+                        Remainder::of(&self.terms, &leaving, &graft, [&carts.guest, it], began)
+                    });
+                    let shopper = carts.shopper.filter(|it| !it.degraded);
                     let left = expiry::dots_of_lines(&after.hiding_moves());
                     let empties = left.is_empty()
                         || (self.terms.items.is_none() && left.without(first_lines) == left);
@@ -295,6 +318,7 @@ impl Merge {
                             || attempt.has_left_any_of(&left, &stored),
                         graft,
                         stamp: shopper.and_then(|it| it.moment.stamping(Some(&it.decoded), None)),
+                        remainder: remainder.map(Box::new),
                         clearing,
                         _permit: carts._permit,
                     });
@@ -404,7 +428,7 @@ impl Merge {
     }
 }
 
-fn majority(door: &impl Door) -> usize {
+pub(super) fn majority(door: &impl Door) -> usize {
     door.replicas() / 2 + 1
 }
 

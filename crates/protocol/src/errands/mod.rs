@@ -2,4 +2,5 @@
 
 mod holds;
 pub mod merge;
+mod remainder;
 pub mod take;

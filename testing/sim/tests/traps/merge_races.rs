@@ -20,7 +20,7 @@ use crate::neighbours;
 const GUEST: &str = "guest";
 const ADA: &str = "ada";
 /// No fewer than the requests of a merge that meets no other.
-const STEPS: usize = 10;
+pub const STEPS: usize = 10;
 
 #[derive(Debug)]
 struct Refused;

@@ -1,0 +1,126 @@
+//! A merge that is under way as the shopper's cart expires ends as if it had come before the deadline or after it.
+
+use std::collections::BTreeSet;
+
+use cartwheel_causal::{Attempt, Change, Lane, Receiver, Row, Span, Step, Terms, Timestamp};
+use cartwheel_protocol::errands::merge::Merge;
+use cartwheel_protocol::{Edit, Level, Reply, Request, Write};
+use cartwheel_sim::{Cluster, Host, cart, seconds};
+
+use crate::merge_races::{STEPS, run_beside};
+use crate::merges::{read, save, shown};
+use crate::missed_deadlines::nine_at;
+
+const GUEST: &str = "guest";
+const ADA: &str = "ada";
+
+fn give_lifetime(cluster: &mut Cluster, host: Host, lifetime: u64) {
+    let write = Write {
+        lifetime: Some(seconds(lifetime)),
+        ..Write::of(cart(ADA), Edit::Cart(Vec::new()))
+    };
+    let reply = cluster.ask_unrecorded(host, Request::Write(write));
+    assert!(matches!(reply, Some(Reply::Saved(_))), "{reply:?}");
+}
+
+/// What Ada may have after a merge with `max` and a plain field, if a rival in another data center comes before any one step.
+/// Her cart has two seconds left as the merge begins.
+fn outcomes(level: Level, rival: impl Fn(&mut Cluster, Host)) -> Vec<String> {
+    let outcome = |step| {
+        let (mut cluster, [a, b, _]) = nine_at(level, &cart(ADA));
+        cluster.run_for(seconds(2));
+        let guests = [("mug", 5), ("hat", 5), ("pen", 1), ("zip", 111)].map(|it| (GUEST, it));
+        let hers = [("mug", 10), ("hat", 2), ("zip", 222)].map(|it| (ADA, it));
+        for (key, (item, quantity)) in guests.into_iter().chain(hers) {
+            let field = item.as_bytes().into();
+            let add = Change::Add { field, quantity };
+            save(&mut cluster, a, cart(key), None, add);
+        }
+        cluster.run_for(seconds(1));
+        give_lifetime(&mut cluster, a, 2);
+        let merge = Merge {
+            cart: cart(ADA),
+            guest: cart(GUEST),
+            w: None,
+            strict: true,
+            idempotency_key: None,
+            terms: Terms {
+                items: None,
+                plain: [b"zip"[..].into()].into(),
+                takes_larger: true,
+            },
+        };
+        let merged = run_beside(&mut cluster, a, &merge, step, |it| rival(it, b));
+        assert!(merged.is_some_and(|it| !it.degraded), "step {step}");
+        let at_once = shown(&mut cluster, b, ADA);
+        cluster.run_for(seconds(30));
+        assert_eq!(shown(&mut cluster, b, GUEST), "", "step {step}");
+        assert_eq!(shown(&mut cluster, b, ADA), at_once, "step {step}");
+        at_once
+    };
+    Vec::from_iter(BTreeSet::from_iter((0..STEPS).map(outcome)))
+}
+
+#[test]
+fn a_merge_with_max_brings_all_or_nothing_to_the_cart_after_an_expiry() {
+    for (level, pause) in [(Level::V11, 2), (Level::V12, 2), (Level::V12, 30)] {
+        assert_eq!(
+            outcomes(level, |cluster, _| cluster.run_for(seconds(pause))),
+            ["", "5 hat, 5 mug, 1 pen, 111 zip"],
+            "{level:?}, after {pause} s"
+        );
+    }
+}
+
+#[test]
+fn a_merge_with_max_adds_nothing_up_if_the_cart_is_renewed_meanwhile() {
+    let renewal = |cluster: &mut Cluster, host| {
+        give_lifetime(cluster, host, 3600);
+        cluster.run_for(seconds(2));
+    };
+    assert_eq!(
+        outcomes(Level::NEWEST, renewal),
+        ["5 hat, 10 mug, 1 pen, 222 zip"]
+    );
+}
+
+#[test]
+fn a_merge_with_max_brings_no_more_once_its_lines_have_been_bought() {
+    let checkout = |cluster: &mut Cluster, host| {
+        let seen = read(cluster, host, ADA);
+        save(cluster, host, cart(ADA), Some(&seen), Change::Clear);
+        cluster.run_for(seconds(2));
+    };
+    assert_eq!(
+        outcomes(Level::NEWEST, checkout),
+        ["", "5 hat, 5 mug, 1 pen, 111 zip"]
+    );
+}
+
+/// A correction would take back a second unit for each one that the record had as unsent.
+#[test]
+fn a_merge_that_has_sent_all_leaves_the_record_of_one_into_an_empty_cart() {
+    let hats = |lane, end| {
+        let (lane, start) = (Lane(lane), 0);
+        Row::live(b"hat", Span { lane, start, end })
+    };
+    let merge_into = |shown| {
+        let mut attempt = Attempt::new(ADA.as_bytes(), GUEST.as_bytes(), None, 7 << 40);
+        attempt.terms.takes_larger = true;
+        let receiver = Receiver {
+            shown,
+            ..Receiver::default()
+        };
+        let mut guest = hats(1 << 20, 5);
+        loop {
+            match attempt.next_into(&receiver, &guest, &Row::default(), Timestamp(1)) {
+                Step::Claim(claim) => guest = guest.merge(&claim),
+                Step::Move { clearing, .. } => return (attempt, clearing),
+                Step::Yield => panic!("there is no rival"),
+            }
+        }
+    };
+    let [(attempt, fitted), (_, whole)] = [hats(2 << 20, 2), Row::default()].map(merge_into);
+    assert_ne!(fitted, whole);
+    assert_eq!(attempt.having_sent_all(fitted), whole);
+}
