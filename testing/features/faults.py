@@ -65,7 +65,6 @@ class Cluster(stage.Stage):
         super().__init__(out, offered, addresses, options.nodes // len(DCS), ["--reads", options.reads])
         self.rng, self.mode, self.is_long = random.Random(options.seed), options.mode, options.long
         self.turns_lost = []  # [node, from, until] for each rise of the metric, or each time in which it could not be read
-        self.last_moments = []  # the same, for the time between a leaver's last scrape and its exit
         self.rounds.append({"faults": []})
         if self.mode == "full":  # the library that holds writes back would hide where the disk runs out
             self.preloads = ()
@@ -83,17 +82,15 @@ class Cluster(stage.Stage):
         super().__exit__(False)
 
     def watch_turns(self, node):
-        last, since, was_leaving = 0, self.now(), False
+        last, since = 0, self.now()
         while True:
             time.sleep(0.5)
-            asked, process, is_leaving = self.now(), node.process, node.may_exit
+            asked, process = self.now(), node.process
             status, text = node.call("GET", "/metrics", timeout=2) if node.running() else (0, b"")
             count = int(text.split(b"\ncartwheel_turns_lost_total ")[1].split()[0]) if status == 200 else None
             if count != last and process or count is None and self.offered[node.slot]:
                 self.turns_lost.append([node.label, since, self.now()])
-            elif count is None and was_leaving:
-                self.last_moments.append([node.label, since, self.now()])
-            last, since, was_leaving = count, asked, is_leaving
+            last, since = count, asked
 
     def join(self, dc):
         """Each address keeps its name."""

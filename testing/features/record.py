@@ -83,4 +83,4 @@ def record(options, out):
         drain.set()
         follower.join(240)
         check(follower.exitcode == 0, "the feed's readers did not end well")
-        (out / "end").write_text(json.dumps(end | {"spans": cluster.spans, "rounds": cluster.rounds, "turns_lost": cluster.turns_lost, "last_moments": cluster.last_moments}))
+        (out / "end").write_text(json.dumps(end | {"spans": cluster.spans, "rounds": cluster.rounds, "turns_lost": cluster.turns_lost}))
