@@ -193,6 +193,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Tidying a guest's cart took the shopper's line](bug-tidying-takes-a-line.md) (fixed, but for wrong clocks and two races): a removal now saves its time.
 - [Clearing a guest took a nameless item from the shopper](bug-clear-takes-a-nameless-line.md) (fixed): the empty name was taken for an object's.
 - [A grown cluster confirmed a write on one disk](bug-grown-cluster-saves-on-one-disk.md) (fixed where nodes can write beside the cluster file).
+- [`RENAME` splits an add from its `expires_in`](bug-rename-splits-expires-in.md) (open).
 - [A retry with `expires_in` gave its lifetime to the shopper's next cart](bug-retry-renews-the-next-cart.md) (fixed): it now gives only what its first attempt may owe.
 - [A machine started nodes of the old cluster beside a restore](bug-machine-passes-over-a-restore.md) (fixed): it now refuses, and new nodes that their seeds reject take no writes.
 - [An export lacked a value that was renamed onto another key](bug-export-misses-a-rename.md) (fixed): its second pass now takes changed values too.

@@ -8,7 +8,9 @@
 
 **Cause.** In both, the value had been retried through a node out of its first attempt's reach. We infer that a later edit's context brought that node the first attempt's dot as dead, but not its receipt, so nothing tied the retry to it. A story with those steps shows the same.
 
-**Fix.** None was tried. Contexts would have to carry the receipts of dead writes, which have no bound.
+**Fix.** One was tried, and not kept. A context has the receipts of ended writes if its read was degraded, or stayed in one data center while an owner was late. We dropped the condition on the data center (`may_be_cut_off`, in `serve/read/sharing.rs`).
+Seed 9102896 then passed, though any change of timing may do that. Seed 9102493 ran exactly as before, and the story still failed. We infer that their readers had not found the owner late.
+So every context would need the receipts that some owner is not yet known to have. That costs a busy key's reads a further round, and a context has room for only sixteen.
 
 **Cost.** None.
 
