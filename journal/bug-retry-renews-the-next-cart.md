@@ -14,11 +14,12 @@ A repeat that does give a lifetime gives it only to the carts that it can see. T
 
 **Cost.** A retry no longer moves the deadline on by the time since its first attempt. It makes as many requests as before.
 
-**A line that is gone** has no stamp to show that it came before the deadline, as independent testing of that fix by a model found. So a write with `expires_in` now puts the cluster's time in its receipt, which takes some 5 bytes, and a retry goes by that.
+**A line that is gone** has no stamp to show that it came before the deadline, as independent testing of that fix by a model found. We had a write with `expires_in` put the cluster's time in its receipt, and a retry go by that (`a07b0f71`).
+**That lost carts, and was undone.** The time was when the attempt began at its entry, but the rule needs one by which it had been stored. After a slow first attempt, a deadline from before the add passed for a later one, and the retry did not lengthen it. Independent testing by a model lost 25 carts of 25 so, and none before.
 The order of dots would need no clock, but a cart's later deadlines have a lane of their own.
 
 **What is left.** A side that has never seen the first attempt takes a retry for a new write. A retry that only removes, or whose home has missed the first attempt, still lengthens a deadline, since it cannot be told from a first request without risking an early expiry or a further read.
 A removal has no receipt. One could be given to its deadline, but it would show only that one node had stored that, and a retry that trusted it could leave the cart its old, shorter deadline.
 
 **Tests.** `a_retry_beyond_a_cut_gives_no_deadline_to_the_next_cart` and `a_retry_with_expires_in_lengthens_no_deadline_that_followed_its_first_attempt` fail without the fix.
-`a_retried_removal_with_expires_in_lengthens_no_later_deadline` is expected to fail. `the_retry_of_an_add_that_has_been_removed_lengthens_no_later_deadline` fails without the time in the receipt.
+`a_retried_removal_with_expires_in_lengthens_no_later_deadline` is expected to fail. `the_retry_of_an_add_that_has_been_removed_lengthens_no_later_deadline` is too.

@@ -400,7 +400,6 @@ mod tests {
             degraded: false,
             renewed: None,
             is_retry: false,
-            first_attempt: None,
         }
     }
 

@@ -132,8 +132,6 @@ pub struct Write {
     pub lifetime: Option<Duration>,
     /// The driver fills it in, if the write [assigns](Self::assigns) anything and its client has left it at 0.
     pub timestamp: Timestamp,
-    /// Its receipt is to say when it was made, for [`Saved::first_attempt`]. The timestamp is raised to the cluster's time.
-    pub dates_its_receipt: bool,
 }
 
 impl Write {
@@ -153,7 +151,6 @@ impl Write {
             empties: false,
             lifetime: None,
             timestamp: Timestamp::default(),
-            dates_its_receipt: false,
         }
     }
 
@@ -298,8 +295,6 @@ pub struct Saved {
     pub renewed: Option<Renewed>,
     /// It is a write to a cart, and the node that numbered it had stored an earlier attempt with its idempotency key.
     pub is_retry: bool,
-    /// When that attempt began, if its receipt [says so](Write::dates_its_receipt).
-    pub first_attempt: Option<Timestamp>,
 }
 
 /// How a deadline that was given with no read has turned out.

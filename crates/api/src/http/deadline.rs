@@ -159,10 +159,9 @@ async fn replace_deadline(
 pub(super) async fn write_and_renew(
     store: &Store,
     reservation: &Reservation,
-    mut write: Write,
+    write: Write,
     lifetime: When,
 ) -> Result<Receipt, Problem> {
-    write.dates_its_receipt = true;
     let (key, w, only_adds) = (write.key.clone(), write.w, write.context.is_none());
     let is_keyed = write.idempotency_key.is_some();
     let seen = write
@@ -247,7 +246,7 @@ fn may_be_owed(found: &Found, saved: &Saved, seen: &Row, lifetime: When) -> bool
     if Deadline::of(row).is_none() {
         return shortens_nothing(found, seen, lifetime);
     }
-    let attempts = Attempts::of(saved, row);
+    let attempts = Attempts::of(&saved.delta, row);
     let is_another_cart = saved.is_retry
         && !meets(seen, &lines_of(row))
         && !shadows.is_empty()
@@ -290,7 +289,8 @@ async fn keep_deadline(
         let others = deadlines.without(&Row::killing([dot]));
         Deadline::was_given_after(&deadlines.without(&others), &lines, None)
     };
-    if Attempts::of(repeat, row).precede_the_deadline(row) && deadlines.live_spans().all(has_a_line)
+    if Attempts::of(&repeat.delta, row).precede_the_deadline(row)
+        && deadlines.live_spans().all(has_a_line)
     {
         let again = Change::Graft(deadlines.into());
         let write = Write::of(key.clone(), Edit::Cart(vec![again]));
@@ -315,20 +315,19 @@ struct Attempts {
     /// The dots of their lines, as dead.
     lines: Row,
     /// When the first of those that are live was made. Units of a busy line come to share the latest of their stamps.
-    /// If none is live, it is the time in the write's receipt.
     made: Option<Timestamp>,
 }
 
 impl Attempts {
-    fn of(saved: &Saved, row: &Row) -> Self {
-        let own = lines_of(&saved.delta);
+    fn of(delta: &Row, row: &Row) -> Self {
+        let own = lines_of(delta);
         let twins = (row.aliases()).filter(|alias| alias.iter().any(|it| own.has_seen(*it)));
         let lines = own.merge(&Row::killing(twins.flatten().copied()));
         let stamps = row.live_stamps().filter(|it| lines.has_seen(it.1));
         let made = stamps
             .map(|(.., stamp)| stamp.map(|it| it.made))
             .min()
-            .unwrap_or(saved.first_attempt);
+            .flatten();
         Self { lines, made }
     }
 

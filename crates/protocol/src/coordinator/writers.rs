@@ -97,8 +97,7 @@ impl Writer {
             w,
             report,
             needs_numbers,
-            mut timestamp,
-            dates_its_receipt,
+            timestamp,
             has_old_context,
             takes_turn,
             turn,
@@ -141,9 +140,6 @@ impl Writer {
         let mut date = may_be_dated.then(|| local.time().time);
         plan.began = date;
         plan.date = date.take_if(|_| may_miss_a_merge(local, &key, w));
-        if dates_its_receipt && request.is_some() {
-            timestamp = timestamp.max(local.time().time);
-        }
         let mut writer = Self::new(ticket, plan, context, timestamp, stamping);
         writer.date = date;
         writer.may_outrun_its_cause = may_be_outdated
@@ -454,9 +450,6 @@ impl Writer {
             laggards,
             renewed: self.stamping.renewed,
             is_retry: self.stamping.is_retry,
-            // An older node goes by its own clock alone.
-            first_attempt: Some(self.allocation.timestamp)
-                .filter(|it| self.stamping.is_retry && it.0 > 0 && level >= Level::V12),
             delta: self.delta,
         }
     }
