@@ -337,8 +337,8 @@ impl Part {
         let max_cart_bytes = execution.environment.store.handle.cluster().max_cart_bytes;
         self.round = Round::of(&outcome, found, max_cart_bytes);
         self.stake = (!outcome.changes.is_empty()).then(|| match self.job.as_adds() {
-            Some(_) => Stake::OnlyAdds,
-            None => Stake::of(&found.decoded, &outcome.changes),
+            Some((_, None)) => Stake::OnlyAdds,
+            _ => Stake::of(&found.decoded, &outcome.changes),
         });
         let ran = Ran {
             answers: outcome.answers.clone(),

@@ -412,6 +412,12 @@ fn a_transaction_whose_client_closes_before_its_first_write_is_made_only_if_it_o
     for (step, last_reply, from, to) in [
         ("HDEL {t}from mug", "-TRYAGAIN", "[mug 1]", "[]"),
         ("DEL {t}from", "-TRYAGAIN", "[mug 1]", "[]"),
+        (
+            "HINCRBY {t}from pen 1\r\nEXPIRE {t}from 9000",
+            "-TRYAGAIN",
+            "[mug 1]",
+            "[]",
+        ),
         ("HSET {t}from pen 1", "[:1 :1]", "[mug 1 pen 1]", "[mug 1]"),
     ] {
         let transaction = format!("MULTI\r\nHINCRBY {{t}}to mug 1\r\n{step}\r\nEXEC\r\n");
@@ -430,7 +436,7 @@ fn a_transaction_whose_client_closes_before_its_first_write_is_made_only_if_it_o
                     began.elapsed() < Duration::from_millis(100),
                     "it may not have"
                 );
-                (0..3).try_for_each(|_| mover.receive().map(drop))?;
+                (1..transaction.lines().count()).try_for_each(|_| mover.receive().map(drop))?;
                 Ok((tag, mover.receive()?.to_string()))
             })
             .find_map(Result::ok)
