@@ -283,6 +283,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [The feed missed what leavers had passed on to an earlier build](bug-feed-misses-old-inherited-changes.md) (fixed).
 - [Reads pass over holders whose disks have failed](bug-reads-pass-over-failed-holders.md) (open).
 - [Two leaves at once can leave fewer than W members](bug-two-leaves-go-below-w.md) (open).
+- [A retry left its cart a short deadline that had never seen it](bug-retry-leaves-a-short-deadline.md) (fixed).
+- [A retry can shorten a renewal that a checkout has voided](bug-retry-shortens-a-void-renewal.md) (open).
 - [An add that overflowed showed until it was taken back](bug-overflow-shows.md) (mostly fixed): its home now holds it back.
 - [Five bugs that were given tests, and no fix](bugs-left-in-the-doors.md) (open).
 - [A removal behind a slow link lost its `expires_in`](bug-slow-removal-drops-its-lifetime.md) (fixed): a slow read passed for a repeat.

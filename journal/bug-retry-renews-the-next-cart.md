@@ -8,7 +8,7 @@
 
 **Cause.** [A repeat](bug-retry-with-expires-in.md) renewed whenever that lengthened the deadline, as it always does its own first attempt's. And a deadline is for every cart that was born before it is given.
 
-**Fix.** A lifetime belongs just after its write's first attempt. A repeat gives none if the deadline in sight names that attempt's lines, or is surely later, or if the cart has been emptied of them.
+**Fix.** A lifetime belongs just after its write's first attempt. A repeat gives none if the deadline in sight names that attempt's lines, or if the cart has been emptied of them.
 It saves a later deadline's own dots again, so that its answer and token cover a deadline that an earlier attempt had left unconfirmed.
 A repeat that does give a lifetime gives it only to the carts that it can see. The same mistake lay there, after an attempt that had stopped halfway.
 

@@ -251,8 +251,9 @@ fn may_be_owed(found: &Found, saved: &Saved, seen: &Row, lifetime: When) -> bool
         && !meets(seen, &lines_of(row))
         && !shadows.is_empty()
         && row.covers(&shadows);
+    // A later time proves nothing, since an attempt is stamped before anyone can see it.
     !is_another_cart
-        && !attempts.precede_the_deadline(row)
+        && !Deadline::was_given_after(row, &attempts.lines, None)
         && (shortens_nothing(found, seen, lifetime) || attempts.follow_the_deadline(row))
 }
 
@@ -331,7 +332,7 @@ impl Attempts {
         Self { lines, made }
     }
 
-    /// Whether the cart's deadline is surely that of an attempt, or a later one.
+    /// Whether the cart's deadline was shown an attempt, or was given after the first was stamped.
     fn precede_the_deadline(&self, row: &Row) -> bool {
         Deadline::was_given_after(row, &self.lines, self.made)
     }

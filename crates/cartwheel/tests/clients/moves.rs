@@ -225,6 +225,7 @@ fn a_retry_with_expires_in_lengthens_no_deadline_that_followed_its_first_attempt
         ("d", &["HDEL d mug", "HINCRBY d pen 1", "EXPIRE d 1000"]),
     ] {
         post_keyed(http, key, &add_for(90_000))?;
+        std::thread::sleep(Duration::from_millis(200));
         redis.pipeline(commands)?;
         let deadline = http.cart(key)?.json()?["expires_at"].take();
         assert_eq!(
@@ -234,6 +235,33 @@ fn a_retry_with_expires_in_lengthens_no_deadline_that_followed_its_first_attempt
         );
         assert_eq!(http.cart(key)?.json()?["expires_at"], deadline, "{key}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_retry_lengthens_a_later_deadline_that_never_saw_its_first_attempt() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let (mut redis, west) = (redis(&cluster)?, &mut cluster.client("west-1"));
+    west.add("ada?w=3", "pen", 1)?.json()?;
+    cluster.cut_off(&["west-1"])?;
+    let halfway = json!({"changes": add_for(1)["changes"]});
+    post_keyed(west, "ada?w=1", &halfway)?;
+    // Longer than clocks may differ.
+    std::thread::sleep(Duration::from_millis(200));
+    cluster.wait_for("the short deadline", |_| {
+        ensure!(redis.say("EXPIRE ada 1000")? == ":1");
+        Ok(())
+    })?;
+    cluster.heal()?;
+    cluster.settle()?;
+    cluster.wait_for("the west to show both", |_| {
+        let cart = west.cart("ada?strict=true&r=3")?.json()?;
+        ensure!(!cart["expires_at"].is_null() && !cart["items"]["mug"].is_null());
+        Ok(())
+    })?;
+    post_keyed(west, "ada", &add_for(90_000))?;
+    let left: i64 = redis.say("TTL ada")?[1..].parse()?;
+    assert!(left > 1000, "the cart has only {left} s left");
     Ok(())
 }
 
@@ -427,6 +455,47 @@ mod known_issues {
             post_keyed(http, "ada", &body)?;
             let left: i64 = redis.say("TTL ada")?[1..].parse()?;
             assert!(left <= 1000, "the retry has moved the deadline");
+            Ok(())
+        });
+    }
+
+    #[test]
+    #[should_panic = "the retry has shortened the cart's life"]
+    fn a_retry_shortens_no_renewal_that_a_checkout_beyond_a_cut_has_voided() {
+        crate::known_issues::run(|| {
+            let mut cluster = Cluster::start(Spec {
+                nodes_per_dc: 2,
+                ..Spec::new(BINARY)
+            })?;
+            let (east, west) = (&mut cluster.client(NODE), &mut cluster.client("west-1"));
+            let save = |http: &mut Client, path: &str, body| {
+                let (status, answer) = post(http, &format!("/v1/carts/{path}"), body)?;
+                ensure!(status == 200, "{answer}");
+                Ok(())
+            };
+            save(east, "ada?w=3", add_for(5000))?;
+            cluster.cut_off(&["west-1", "west-2"])?;
+            save(east, "ada", add_for(5000))?;
+            post_keyed(east, "ada/take", &json!({}))?;
+            let add = |http: &mut Client| {
+                let key = [("Idempotency-Key", "add")];
+                (http.send_json("POST", "/v1/carts/ada", &key, &add_for(1000))?).json()
+            };
+            add(west)?;
+            save(west, "ada", add_for(90_000))?;
+            west.add("ada", "pen", 1)?.json()?;
+            cluster.heal()?;
+            cluster.settle()?;
+            cluster.wait_for("the checkout to void the renewal", |_| {
+                ensure!(west.cart("ada?strict=true&r=3")?.json()?["expires_at"].is_null());
+                Ok(())
+            })?;
+            let end = add(west)?["expires_at"].as_u64();
+            let soon = std::time::UNIX_EPOCH.elapsed()? + Duration::from_secs(5000);
+            assert!(
+                end.is_none_or(|it| Duration::from_millis(it) > soon),
+                "the retry has shortened the cart's life"
+            );
             Ok(())
         });
     }
