@@ -217,6 +217,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A lifetime that was counted late took later adds](bug-late-lifetime-takes-later-adds.md) (fixed): it now takes only what its writer saw, or what surely came in time.
 - [A wrong clock and a slow owner left a lifetime without a time](bug-third-clock-is-late.md) (fixed): another machine is now asked.
 - [One machine's wrong clock expired carts](bug-one-machines-clock.md) (fixed): clocks and notes count by machine.
+- [Adds expired on a machine that started with a slow clock](bug-slow-clock-at-a-start.md) (fixed): they get a birth that no earlier deadline is for.
+- [Two empty volumes had a renewed cart destroyed](bug-empty-volumes-destroy-a-renewal.md) (partly fixed): the sweep waits an hour for disks that go together.
 - [A late clear hid that a cart had been emptied in time](bug-late-clear-hides-an-emptying.md) (fixed): a row keeps every time of emptying, or a stretch that has it.
 - [A removal undid a decrement that it had not seen](bug-removal-undoes-a-decrement.md) (fixed).
 - [Concurrent decrements count as one](bug-concurrent-decrements.md) (fixed).

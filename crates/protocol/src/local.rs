@@ -364,6 +364,9 @@ impl Local {
                 self.fenced_at = self.now;
                 self.horizon.doubt(self.now);
             }
+            if let Some(listed) = listed.filter(|it| expiry::changes_disk(record, it)) {
+                self.horizon.note_new_disk(listed, record, self.now);
+            }
         }
         if may_have_moved {
             self.partitions.drop_unconfirmed_inheritances();
@@ -513,10 +516,15 @@ impl Local {
             .own_done_before
             .filter(|(run, _)| *run == self.run);
         let done_before = known.map_or(Time::default(), |(_, time)| time);
-        self.store.is_open().then(|| Handover {
+        // So those wait too that have not seen the disks go.
+        let done_before = match self.awaits_volumes() {
+            true => Some(Time::default()),
+            false => Some(done_before).filter(|_| !self.partitions.strays().is_empty()),
+        };
+        self.store.is_open().then_some(Handover {
             run: self.run,
             now: self.now,
-            done_before: Some(done_before).filter(|_| !self.partitions.strays().is_empty()),
+            done_before,
         })
     }
 
@@ -548,9 +556,13 @@ impl Local {
         }
     }
 
+    fn awaits_volumes(&self) -> bool {
+        self.horizon.volumes.are_awaited(self.settings.w)
+    }
+
     /// What a sweep may destroy of a key with these owners.
     pub fn clearance(&self, owners: &[NodeId]) -> Clearance {
-        if !self.view.founded {
+        if !self.view.founded || self.awaits_volumes() {
             return Clearance::default();
         }
         let (members, spare) = (self.view.present(), self.settings.w - 1);

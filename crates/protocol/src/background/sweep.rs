@@ -92,6 +92,7 @@ impl Sweeper {
     /// cluster. So members that are in the way are pinged in turn, one at each beat, which no member gets more of than it sends.
     pub fn beat(&mut self, local: &mut Local) {
         let (sent, agreed) = (local.now, local.agreement.time);
+        (local.horizon.volumes).give_up_after(local.settings.volume_patience, local.now);
         let news = local.news_for_expiry();
         local.hear_for_expiry(local.me, sent, Some(Asked { sent, agreed }), &news);
         let Some(earliest) = earliest_due(local, self.sweep.as_ref()) else {

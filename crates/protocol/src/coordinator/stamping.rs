@@ -16,6 +16,8 @@ pub(super) struct Instant {
     pub real: Time,
     /// Other clocks bear `time` out.
     pub is_sure: bool,
+    /// It is the word of one machine, which is cut off.
+    pub is_lone: bool,
 }
 
 #[derive(Default)]
@@ -185,6 +187,15 @@ impl Stamping {
         {
             let flags = self.flags(delta, context, allocation);
             self.early_flags = (!flags.is_empty()).then(|| flags.into());
+        }
+    }
+
+    /// Keeps the review from undoing a lone birth, if its replicas may have only the clock that was doubted.
+    pub fn keep_lone_birth(&mut self, findings: &Findings, now: Instant, is_degraded: bool) {
+        let is_cut_off = self.came.is_lone && (is_degraded || now.is_lone);
+        let lag = Duration::from_millis(self.came.time.0.saturating_sub(findings.clock.0));
+        if let Some(stamped) = self.stamped.as_mut().filter(|it| expiry::is_lone(it.stamp)) {
+            stamped.is_final |= is_cut_off || lag >= RENEWAL_GRACE;
         }
     }
 

@@ -401,6 +401,7 @@ impl Writer {
                 .flags(delta, self.context.as_ref(), allocation),
             false => Row::default(),
         };
+        self.stamping.keep_lone_birth(findings, now, was_degraded);
         let is_amended = self
             .stamping
             .review(delta, allocation, findings, now, &flags);
@@ -481,6 +482,13 @@ pub(super) fn instant(local: &Local) -> Instant {
     Instant {
         time,
         is_sure,
+        is_lone: expiry::has_a_lone_clock(
+            local.me,
+            &local.agreement,
+            &local.view,
+            &local.peers,
+            local.now,
+        ),
         real: local.real_now,
     }
 }

@@ -6,7 +6,7 @@ use cartwheel_causal::Timestamp;
 use cartwheel_ring::{Member, Members, NodeId};
 use smallvec::SmallVec;
 
-use super::offsets::LONGEST_STEP;
+use super::offsets::{LIFE, LONGEST_STEP};
 use super::{Clocks, Estimate, Offsets};
 use crate::Time;
 use crate::membership::View;
@@ -59,6 +59,7 @@ pub(crate) struct Agreement {
     last_sure: Option<(Timestamp, Time, Time)>,
     /// The last clock that a pong told of, and when.
     last_heard: Option<(Machine, Timestamp, Time)>,
+    has_been_sure: bool,
     pub offsets: Offsets,
 }
 
@@ -90,6 +91,15 @@ impl Agreement {
                 .max(counted.unwrap_or_default()),
             ..estimate
         }
+    }
+
+    /// Whether no other machine has borne out the time since this node started, and none has told it lately.
+    pub fn is_unchecked(&self, now: Time) -> bool {
+        !self.has_been_sure && self.last_heard.is_none_or(|(.., at)| now - at >= LIFE)
+    }
+
+    pub fn last_heard_at(&self) -> Time {
+        self.last_heard.map_or(Time::default(), |(.., at)| at)
     }
 
     /// It goes back only if two clocks were wrong at once, and have been put right.
@@ -129,6 +139,7 @@ impl Agreement {
         let estimate = self.offsets.estimate(own.1, now);
         if estimate.is_sure {
             self.last_sure = Some((estimate.time, now, real_now));
+            self.has_been_sure |= needed > 1;
         }
     }
 }

@@ -18,10 +18,11 @@ mod model;
 use std::time::Duration;
 
 use cartwheel_causal::Timestamp;
-use cartwheel_ring::NodeId;
+use cartwheel_ring::{Member, NodeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::volumes::Volumes;
 use crate::message::Id;
 use crate::time::millis;
 use crate::{Map, Time};
@@ -64,6 +65,7 @@ pub(crate) struct Horizon {
     doubted: Time,
     /// As [`Handover::done_before`], for this node, and for the life of its disk that is named.
     pub own_done_before: Option<(Id, Time)>,
+    pub volumes: Volumes,
 }
 
 /// What a sweep may destroy.
@@ -107,6 +109,14 @@ impl Horizon {
     /// Some disk may have been lost.
     pub fn doubt(&mut self, now: Time) {
         self.doubted = now;
+    }
+
+    /// What a member said on one disk does not hold for the next.
+    pub fn note_new_disk(&mut self, listed: &Member, news: &Member, now: Time) {
+        let (member, disks) = (news.id(), [listed, news].map(|it| it.incarnation.disk));
+        let cleared = self.cleared(member).unwrap_or_default().sent;
+        self.volumes.note_change(member, disks, cleared, now);
+        self.forget(member);
     }
 
     pub fn forget(&mut self, member: NodeId) {

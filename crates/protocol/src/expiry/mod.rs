@@ -10,8 +10,8 @@
 //! - [`cartwheel_expiry`]: the records that expiry keeps in a cart, what a write adds to them, and which lines they hide.
 //!   That goes by the stamps of the lines: `serve/home/stamping.rs` offers them, and `coordinator/stamping.rs` has them amended.
 //! - `clocks`, `witnesses`: no clock is believed alone. A read can collect the clocks of the nodes that answer it.
-//! - `offsets`: a write that makes no read goes by the clocks that pongs have told of.
-//! - `horizon`: the time up to which every saved renewal has reached its owners.
+//! - `offsets`: a write that makes no read goes by the clocks that pongs have told of. `lone_clock`: what it does if they have told of none.
+//! - `horizon`: the time up to which every saved renewal has reached its owners. `volumes`: the disks that it waits for.
 //! - `verdict`: what a coordinator does when a read finds a deadline.
 //!
 //! `coordinator/expiring.rs` carries verdicts out, `store/deadlines.rs` keeps an index of deadlines, and
@@ -23,10 +23,12 @@
 
 mod clocks;
 mod horizon;
+mod lone_clock;
 #[cfg(test)]
 mod model;
 mod offsets;
 mod verdict;
+mod volumes;
 mod witnesses;
 
 pub(crate) use cartwheel_expiry::records::{REPORTED_FIELDS, is_involved, shown_expiries};
@@ -44,6 +46,8 @@ use cartwheel_expiry::{records, timeline};
 pub(crate) use self::clocks::{Agreement, Machine, WallClock, clocks_needed};
 pub use self::horizon::RENEWAL_GRACE;
 pub(crate) use self::horizon::{Asked, Clearance, Handover, Horizon};
+pub(crate) use self::lone_clock::{has_a_lone_clock, is_lone, lone_birth};
 pub(crate) use self::offsets::{Estimate, Offsets};
 pub(crate) use self::verdict::{Ending, Findings, Verdict, judge};
+pub(crate) use self::volumes::changes_disk;
 pub(crate) use self::witnesses::{Witness, Witnesses};

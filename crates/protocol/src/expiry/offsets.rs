@@ -11,7 +11,7 @@ use crate::time::millis;
 
 /// With its own clock, two others outvote a wrong one. A third is there in case one has just gone.
 const MACHINES_KEPT: usize = 3;
-const LIFE: Duration = millis(10_000);
+pub(super) const LIFE: Duration = millis(10_000);
 /// A pong that took longer says too little.
 const SLOWEST_PONG: Duration = millis(500);
 /// A node that has had no event for this long has been paused.

@@ -413,6 +413,8 @@ impl Cluster {
             w,
             reads,
             seeds: (0..seeds).zip(0..).collect(),
+            // A run waits for its sweeps, and an hour takes too long to simulate.
+            volume_patience: Duration::from_secs(70),
             cache_bytes,
             level: self.shape.level,
             max_cart_bytes,

@@ -3,7 +3,7 @@
 use std::cell::OnceCell;
 use std::time::Duration;
 
-use cartwheel_causal::{Allocation, Row, Stamp, is_item, makes_a_key};
+use cartwheel_causal::{Allocation, Row, STRING_FIELD, Stamp, Timestamp, is_item, makes_a_key};
 use cartwheel_ring::Key;
 
 use crate::Level;
@@ -14,6 +14,8 @@ use crate::serve::{Stamped, Standing, Turn, Wanted};
 pub(super) struct Stamper<'a> {
     copy: &'a Row,
     now: Estimate,
+    /// The birth of its lines, if `now` may be behind by any amount.
+    lone_birth: Option<Timestamp>,
     /// The node does not vote, or may be cut off from all who do.
     may_lack_the_cart: bool,
     /// A read would ask a node that the write will not reach.
@@ -33,9 +35,12 @@ impl<'a> Stamper<'a> {
         let is_in_touch =
             owners.len() == 1 || others.any(|it| turn.peers.link(*it) == Standing::Prompt);
         let holders = turn.peers.holders.of(partition);
+        let is_lone =
+            expiry::has_a_lone_clock(turn.me, turn.agreement, turn.view, turn.peers, turn.now);
         Self {
             copy,
             now: turn.time(),
+            lone_birth: is_lone.then(|| expiry::lone_birth(turn.run, turn.agreement)),
             may_lack_the_cart: !(is_in_touch && turn.votes_in(partition) && turn.has_disk())
                 || turn.store.is_slow(turn.now),
             may_miss_a_write: turn.settings.w <= owners.len() / 2
@@ -60,10 +65,16 @@ impl<'a> Stamper<'a> {
                 self.may_lack_the_cart,
             )
         };
-        let stamp = repeated.unwrap_or_else(|| match occasion.ends_first.is_empty() {
+        let mut stamp = repeated.unwrap_or_else(|| match occasion.ends_first.is_empty() {
             true => *self.usual.get_or_init(fresh),
             false => fresh(),
         });
+        // A string keeps the usual birth, since a read shows only the deadline of its latest.
+        if let Some(born) = self.lone_birth.filter(|_| repeated.is_none())
+            && write.needs.iter().all(|it| it.field[..] != *STRING_FIELD)
+        {
+            stamp.born = Some(born);
+        }
         let renewal = match occasion.lifetime {
             Some(lifetime) => Some(Box::new(self.renewal(write, stamp, lifetime)?)),
             None => None,

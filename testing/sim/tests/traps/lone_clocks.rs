@@ -1,0 +1,93 @@
+//! A machine that starts while it is cut off has only its own clock, which may be slow.
+
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, seconds};
+
+use crate::expiry::mug_for;
+use crate::known_issues::{A, B, shape};
+use crate::neighbours;
+use crate::renewals::{heal, renew};
+
+const HOUR: i64 = 3_600_000;
+
+/// Each data center is one machine. Two of the first one's three nodes are returned, so they own only some of the carts.
+fn mugs_for(lifetime: u64) -> (Cluster, [Host; 2], Vec<Key>) {
+    let shape = Shape {
+        nodes_per_machine: 3,
+        ..shape(3)
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    let keys = Vec::from_iter((0..12).map(|number| cart(&number.to_string())));
+    for key in &keys {
+        mug_for(seconds(lifetime), &mut cluster, B, key);
+    }
+    cluster.run_for(seconds(1));
+    let [beside, third] = neighbours(&cluster, A);
+    for host in [A, beside, third] {
+        assert!(keys.iter().any(|key| cluster.owners(key).contains(&host)));
+    }
+    (cluster, [A, beside], keys)
+}
+
+/// Some nodes are down for 20 s, and take an add to each cart as soon as they have started in a cut.
+fn add_after_a_boot(cluster: &mut Cluster, side: [Host; 2], keys: &[Key], item: &str, error: i64) {
+    side.into_iter().for_each(|host| cluster.kill(host));
+    cluster.run_for(seconds(20));
+    cluster.set_wall_clock(A, error);
+    cluster.isolate(&side);
+    side.into_iter().for_each(|host| cluster.start(host));
+    for key in keys {
+        cluster.save(A, key, add(item, 1));
+    }
+    cluster.set_wall_clock(A, 0);
+    heal(cluster);
+}
+
+fn assert_all_show(cluster: &mut Cluster, keys: &[Key], contents: &str) {
+    let shown = Vec::from_iter(keys.iter().map(|key| cluster.shows(B, key)));
+    assert_eq!(shown, vec![contents; keys.len()]);
+}
+
+#[test]
+fn adds_after_the_deadline_stay_although_their_machine_started_in_a_cut_with_a_slow_clock() {
+    // By the second clock, the carts have been born and have yet to expire.
+    for error in [-HOUR, -19_000, 0] {
+        let (mut cluster, side, keys) = mugs_for(15);
+        add_after_a_boot(&mut cluster, side, &keys, "pen", error);
+        assert_all_show(&mut cluster, &keys, "1 pen");
+        keys.iter().for_each(|key| renew(&mut cluster, B, key, 15));
+        add_after_a_boot(&mut cluster, side, &keys, "hat", error);
+        assert_all_show(&mut cluster, &keys, "1 hat");
+        cluster.finish();
+    }
+}
+
+#[test]
+fn the_next_deadline_takes_a_line_that_one_clock_stamped_and_those_that_follow_it() {
+    let (mut cluster, side, keys) = mugs_for(3600);
+    add_after_a_boot(&mut cluster, side, &keys, "pen", -HOUR);
+    for key in &keys {
+        renew(&mut cluster, B, key, 15);
+        cluster.save(B, key, add("hat", 1));
+    }
+    cluster.run_for(seconds(16));
+    assert_all_show(&mut cluster, &keys, "nothing");
+    for key in &keys {
+        cluster.save(B, key, add("cup", 1));
+    }
+    cluster.run_for(seconds(30));
+    assert_all_show(&mut cluster, &keys, "1 cup");
+    cluster.finish();
+}
+
+#[test]
+fn adds_through_a_node_that_has_just_started_in_reach_of_others_expire_with_their_carts() {
+    let (mut cluster, _, keys) = mugs_for(120);
+    for key in &keys {
+        cluster.restart(A);
+        cluster.save(A, key, add("pen", 1));
+    }
+    cluster.run_for(seconds(120));
+    assert_all_show(&mut cluster, &keys, "nothing");
+    cluster.finish();
+}
