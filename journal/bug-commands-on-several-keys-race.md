@@ -69,7 +69,8 @@ Independent testing of that fix by a model found two more ways, which were as ol
 | Way | Now |
 |---|---|
 | A reset ended the connection's task, and its commands with it. That could also split a `RENAME`, or a transaction that watches | A broken connection waits up to 20 s for a command that has begun to write several keys. It starts no other, and a pause of the node ends the wait, so that nothing runs late |
-| After a close during the rehearsal the add was made, as for any client that half closes, and no read was early enough for the removal | If any key's write would be dropped, the whole is refused before the first |
+| After a close during the rehearsal the add was made, as for any client that half closes, and no read was early enough for the removal | If any key's write would be dropped, the whole is refused before the first. At first this overlooked an add with an `EXPIRE` |
+| A later command was dropped while a transaction that only adds made its second read, as testing of those fixes found | A key that only gains is finished from its rehearsal's read, however late that was |
 
-`a_move_is_not_split_by_a_reset` and `a_transaction_whose_client_closes_before_its_first_write_is_made_only_if_it_only_adds` fail without these.
+`a_move_is_not_split_by_a_reset`, `a_transaction_that_only_adds_is_not_split_by_a_dropped_command_behind_it` and `a_transaction_whose_client_closes_before_its_first_write_is_made_only_if_it_only_adds` fail without these.
 `a_move_that_reads_its_line_and_watches_nothing_is_not_split_by_a_close` is expected to fail. To finish that from an old read would apply a condition out of its turn.

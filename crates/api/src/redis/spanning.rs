@@ -53,6 +53,8 @@ struct Part {
     timely_read: Option<(Found, Instant)>,
     /// That of its rehearsal's changes, if there were any.
     stake: Option<Stake>,
+    /// Then no read is too late for it.
+    only_adds_to_its_read: bool,
     round: Round,
     reply: Vec<u8>,
 }
@@ -142,7 +144,8 @@ impl Exec {
                         if let Some(stake) = several.iter().filter_map(|it| it.stake).max() {
                             execution.client().ensure_may_risk(stake)?;
                         }
-                        several.iter_mut().for_each(|it| it.timely_read = None);
+                        let may_take = several.iter_mut().filter(|it| !it.only_adds_to_its_read);
+                        may_take.for_each(|it| it.timely_read = None);
                     }
                     apply_all(several, execution, None).await?;
                 } else {
@@ -206,6 +209,7 @@ impl Exec {
                 outcome: None,
                 timely_read: None,
                 stake: None,
+                only_adds_to_its_read: false,
                 round: Round::Gains,
                 reply: Vec::new(),
             })
@@ -336,9 +340,11 @@ impl Part {
         let outcome = attempt.rehearse(found, holds.is_some()).await?;
         let max_cart_bytes = execution.environment.store.handle.cluster().max_cart_bytes;
         self.round = Round::of(&outcome, found, max_cart_bytes);
+        let stake = Stake::of(&found.decoded, &outcome.changes);
+        self.only_adds_to_its_read = stake == Stake::OnlyAdds;
         self.stake = (!outcome.changes.is_empty()).then(|| match self.job.as_adds() {
             Some((_, None)) => Stake::OnlyAdds,
-            _ => Stake::of(&found.decoded, &outcome.changes),
+            _ => stake,
         });
         let ran = Ran {
             answers: outcome.answers.clone(),

@@ -448,6 +448,35 @@ fn a_transaction_whose_client_closes_before_its_first_write_is_made_only_if_it_o
     Ok(())
 }
 
+/// The `DEL` is dropped while the `HSET` makes its second read. At any other timing this proves nothing, and passes.
+#[test]
+fn a_transaction_that_only_adds_is_not_split_by_a_dropped_command_behind_it() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    cluster.slow_down(&[NODE], Duration::from_millis(60))?;
+    for tag in 0..4 {
+        let (mut client, key) = (redis(&cluster)?, format!("{{{tag}}}"));
+        client.call(&format!("CART.ADD {key}c mug 1 W 3"))?;
+        client.pipeline(&[
+            "MULTI",
+            &format!("HSET {key}a pen 1"),
+            &format!("HINCRBY {key}b pen 1"),
+        ])?;
+        for command in ["EXEC\r\n", &format!("DEL {key}c\r\n")] {
+            client.send(command.as_bytes())?;
+            thread::sleep(Duration::from_millis(25));
+        }
+        client.0.get_ref().shutdown(Shutdown::Write)?;
+        // A node that its machine has held up ends a closed connection with no answer.
+        if client.receive().is_ok() {
+            assert_ne!(
+                redis(&cluster)?.say(&format!("EXISTS {key}a {key}b"))?,
+                ":1"
+            );
+        }
+    }
+    Ok(())
+}
+
 /// Six nodes, with the one in the east that owns the tag `t`, and the one there that does not.
 fn home_and_entry() -> Result<(Cluster, [&'static str; 2])> {
     let mut cluster = Cluster::start(Spec {
