@@ -8,6 +8,10 @@ use cartwheel_ring::{Member, NodeId};
 use crate::{Message, Reply, Ticket, Voucher};
 
 #[derive(Debug)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "a box would cost each reply an allocation"
+)]
 pub enum Output {
     /// Never addressed to the node's own id. Drop it if the member has no known address.
     Send {
