@@ -632,6 +632,12 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic = "seed 3446 loses"]
+    fn no_history_of_one_cut_loses_an_add_to_a_dropped_deadline() {
+        across_a_cut(3446, Rules::Signs);
+    }
+
+    #[test]
     #[should_panic = "a line has outlived its cart"]
     fn adds_that_overlap_through_owners_that_lag_expire_with_their_cart() {
         (0..SEEDS).for_each(|seed| against_redis(seed, Rules::Signs, Overlaps::Repaired));
