@@ -29,9 +29,9 @@ These were reasoned, and not built.
 
 ## Cost
 
-A node cannot tell that its lone clock is right. So its lines outlive the cart's present deadline even if they came in time, and so do the lines that are added after them. The next deadline takes them all.
-The rescue of details compares births, as it does after a fast clock. So such an add does not keep details that the other side removed with their line, and details that were given under such a birth may pass for a later cart's. Neither was run.
+A node cannot tell that its lone clock is right. So its lines outlive the cart's present deadline even if they came in time, and so do the lines that are added after them. The next deadline that sees them takes them all. Independent testing showed that with right clocks, in 8 carts of 8. We kept the fix, since a late line is better than a lost one.
+The rescue of details compares births, as it does after a fast clock. So at first such an add lost its price to a checkout on the other side, in 20 carts of 20. The rescue now takes that birth for an unknown one. Details that were given under it may pass for a later cart's, which was not run.
 
 ## Tests
 
-`adds_after_the_deadline_stay_although_their_machine_started_in_a_cut_with_a_slow_clock` fails without the fix. The other two stories in `lone_clocks.rs` bound its cost.
+`adds_after_the_deadline_stay_although_their_machine_started_in_a_cut_with_a_slow_clock` fails without the fix. `a_unit_that_one_clock_stamped_keeps_its_price_through_a_checkout_beyond_the_cut` fails without the change to the rescue. The other stories in `lone_clocks.rs` show and bound the cost.

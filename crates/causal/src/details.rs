@@ -110,9 +110,9 @@ impl Row {
         let stamps = copy.live_stamps().filter(|it| it.0 == details);
         let given = stamps.filter_map(|it| it.2).max_by_key(|it| it.made)?;
         // Details that have expired belong to an earlier cart.
-        let had_them = |Stamp { made, born, .. }| {
+        let had_them = |stamp @ Stamp { made, born, .. }: Stamp| {
             born.zip(given.born)
-                .is_none_or(|(own, theirs)| own <= theirs)
+                .is_none_or(|(own, theirs)| own <= theirs || stamp.is_lone())
                 && self.lost_details_since(details, given.made, made)
         };
         let units = self

@@ -56,6 +56,14 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    /// The first birth that no clock reaches. It is two million years from now.
+    pub const BEYOND_CLOCKS: u64 = 1 << 56;
+
+    /// Whether its node had no clock to trust. Its birth then says nothing of which cart it joined.
+    pub fn is_lone(self) -> bool {
+        self.born >= Some(Timestamp(Self::BEYOND_CLOCKS))
+    }
+
     /// Later times can only keep a line for longer.
     fn merge(self, other: Self) -> Self {
         let (is_amended, born) = (self.is_amended, self.born).max((other.is_amended, other.born));

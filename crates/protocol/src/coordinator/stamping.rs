@@ -194,7 +194,7 @@ impl Stamping {
     pub fn keep_lone_birth(&mut self, findings: &Findings, now: Instant, is_degraded: bool) {
         let is_cut_off = self.came.is_lone && (is_degraded || now.is_lone);
         let lag = Duration::from_millis(self.came.time.0.saturating_sub(findings.clock.0));
-        if let Some(stamped) = self.stamped.as_mut().filter(|it| expiry::is_lone(it.stamp)) {
+        if let Some(stamped) = self.stamped.as_mut().filter(|it| it.stamp.is_lone()) {
             stamped.is_final |= is_cut_off || lag >= RENEWAL_GRACE;
         }
     }

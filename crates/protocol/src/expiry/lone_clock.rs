@@ -15,8 +15,6 @@ use crate::message::Id;
 use crate::serve::Peers;
 use crate::time::millis;
 
-/// The first of those births, and how many there are. It is two million years from now.
-const BEYOND_CLOCKS: u64 = 1 << 56;
 /// A machine that has answered so lately is taken to be in reach. Its confirmation then corrects a slow stamp.
 const LATELY: Duration = millis(500);
 
@@ -40,9 +38,5 @@ pub(crate) fn has_a_lone_clock(
 /// The birth of what such a node stamps. Each run has its own, and so has each cut, since a deadline may have seen the last one's.
 pub(crate) fn lone_birth(run: Id, agreement: &Agreement) -> Timestamp {
     let cut = run.0.wrapping_add(agreement.last_heard_at().as_micros());
-    Timestamp(BEYOND_CLOCKS + cut % BEYOND_CLOCKS)
-}
-
-pub(crate) fn is_lone(stamp: Stamp) -> bool {
-    stamp.born >= Some(Timestamp(BEYOND_CLOCKS))
+    Timestamp(Stamp::BEYOND_CLOCKS + cut % Stamp::BEYOND_CLOCKS)
 }

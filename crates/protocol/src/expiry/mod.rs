@@ -46,7 +46,7 @@ use cartwheel_expiry::{records, timeline};
 pub(crate) use self::clocks::{Agreement, Machine, WallClock, clocks_needed};
 pub use self::horizon::RENEWAL_GRACE;
 pub(crate) use self::horizon::{Asked, Clearance, Handover, Horizon};
-pub(crate) use self::lone_clock::{has_a_lone_clock, is_lone, lone_birth};
+pub(crate) use self::lone_clock::{has_a_lone_clock, lone_birth};
 pub(crate) use self::offsets::{Estimate, Offsets};
 pub(crate) use self::verdict::{Ending, Findings, Verdict, judge};
 pub(crate) use self::volumes::changes_disk;

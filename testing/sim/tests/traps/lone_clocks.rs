@@ -1,12 +1,14 @@
 //! A machine that starts while it is cut off has only its own clock, which may be slow.
 
+use cartwheel_causal::{Change, details_of};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, seconds};
 
 use crate::expiry::mug_for;
 use crate::known_issues::{A, B, shape};
-use crate::neighbours;
+use crate::merges::save;
 use crate::renewals::{heal, renew};
+use crate::{looks, neighbours};
 
 const HOUR: i64 = 3_600_000;
 
@@ -90,4 +92,35 @@ fn adds_through_a_node_that_has_just_started_in_reach_of_others_expire_with_thei
     cluster.run_for(seconds(120));
     assert_all_show(&mut cluster, &keys, "nothing");
     cluster.finish();
+}
+
+#[test]
+fn a_unit_that_one_clock_stamped_keeps_its_price_through_a_checkout_beyond_the_cut() {
+    let (mut cluster, ..) = mugs_for(3600);
+    let side = [&[A][..], &neighbours(&cluster, A)].concat();
+    let (field, value) = (details_of(b"mug"), "899 cents".into());
+    for change in [looks::add(b"mug"), Change::Set { field, value }] {
+        save(&mut cluster, B, cart("k"), None, change);
+    }
+    cluster.run_for(seconds(10));
+    cluster.isolate(&side);
+    side.into_iter().for_each(|host| cluster.restart(host));
+    save(&mut cluster, A, cart("k"), None, looks::add(b"mug"));
+    cluster.run_for(seconds(5));
+    looks::edit(&mut cluster, B, vec![Change::Clear]);
+    let owners = cluster.owners(&cart("k")).try_into().unwrap();
+    assert!(looks::has_price_in_the_end(&mut cluster, owners));
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "1 pen"]
+    fn an_add_that_came_in_time_expires_although_its_machine_started_in_a_cut() {
+        let (mut cluster, side, keys) = mugs_for(300);
+        add_after_a_boot(&mut cluster, side, &keys, "pen", 0);
+        cluster.run_for(seconds(300));
+        assert_all_show(&mut cluster, &keys, "nothing");
+    }
 }
