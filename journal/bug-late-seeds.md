@@ -37,3 +37,11 @@ The search then had 18 late seeds, of which six took 7 to 32 s. We traced those 
 - **It waits again for a member that was silent and comes back**, so cuts that come and go add up (1440). We did not excuse such a member for good. It may only be slow, and its reads would then miss the write.
 - **A node of a large cluster probes nobody ahead while its link seems full.** The wait for silence then begins only as the write turns short, and ends at 2.8 s (400000000153, 400000000110).
 - **An add that is saved just after 2 s** still waits up to 0.8 s for its quantity (1037, 1089, 4000000000048, 4000000000064).
+
+## After flags went with a write's first round
+
+That change moved the schedules of some seeds. Seed 4500000000144, which took 36 s, is now in time, so it has rejoined its range and lost its own expected failure. Its cause was not fixed.
+Seed 4500000000089 is newly late, at 7.9 s, and seed 400000000157 takes 11 ms more.
+
+Three seeds beyond the listed ranges fail for other reasons, as they did before that change. By their histories, 4500000000600 is a delete that saw nothing and dropped no deadline, and 4500000000601 is a retried put that shows again. Both are known issues.
+In 4500000000305 a line outlives its deadline, which was not traced.

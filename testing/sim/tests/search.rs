@@ -215,28 +215,8 @@ fn renewals_that_are_saved_across_cuts_hold() {
 
 #[test]
 fn removals_with_old_contexts_bring_no_expired_line_back() {
-    let reports = [
-        FIRST_OLD_CONTEXT_SEED..VERY_LATE_SEED,
-        VERY_LATE_SEED + 1..FIRST_OLD_CONTEXT_SEED + 200,
-    ]
-    .map(check);
-    let [before, after] = reports
-        .each_ref()
-        .map(|it| it.runs_reaching("writes_amended"));
-    assert!(before + after >= 50, "{}\n{}", reports[0], reports[1]);
-}
-
-/// An open bug: its writes are too late to be listed.
-const VERY_LATE_SEED: u64 = FIRST_OLD_CONTEXT_SEED + 144;
-
-#[test]
-#[should_panic(expected = "a write took over 35 s")]
-fn no_write_of_the_search_takes_over_35_seconds() {
-    for failure in search(VERY_LATE_SEED..VERY_LATE_SEED + 1, 1, |_| false).failures {
-        let took = failure.only_late.filter(|it| it.as_secs() < 36);
-        let took = took.unwrap_or_else(|| panic!("{failure}"));
-        assert!(took <= LATEST_LISTED, "a write took over 35 s");
-    }
+    let report = check(FIRST_OLD_CONTEXT_SEED..FIRST_OLD_CONTEXT_SEED + 200);
+    assert!(report.runs_reaching("writes_amended") >= 50, "{report}");
 }
 
 #[test]
