@@ -28,7 +28,8 @@ So does one that knows of a deadline, since its own flags would change what its 
 
 **What failed.** The first version asked only whether most owners were silent. It also flagged a write that could not be saved until the heal, and was then full.
 
-**What is left.** Dates and flags give an edit's burial more spans, and a degraded context makes them all expected. Those are now copied less often, which we have not measured by itself.
+**What is left.** The cluster [still stalls at the heal](cost-of-level-12.md#with-early-flags-on-d10ab417), and those runs vary too much to show what this fix gains at full size.
+Dates and flags give an edit's burial more spans, and a degraded context makes them all expected. Those are now copied less often, which we have not measured by itself.
 With no fault, the profiles differ only in some ten new checks, each under 0.5% of the samples.
 
 **Wrong guess.** The hot cart seemed to grow in a stall only on the new build. In three further runs of each, the old one did that too, whenever the start of the cut took longer than the clients' 2 s timeout.

@@ -71,3 +71,37 @@ This is the worst data center's read p99 in each 10 s, in ms. The cut begins in 
 
 The builds differ most clearly while the cut lasts. From second 30 to 80 of the holiday workload, read p99 was 72 to 250 ms on the old build and 1.1 to 9.0 s on the new.
 These runs were not profiled, so we don't know which fix costs that. `7f71fbe4` did not run alternately with `b8b8ed3a`, so they don't show how much the later fixes added.
+
+## With early flags, on `d10ab417`
+
+**The cluster still fell behind after the heal, in three runs of four.** This time `f7b26e7c` did so too, in two of four, and only it left requests unanswered. So the stall is older than level 12.
+
+A cut-off side [no longer saves these edits twice](bug-edits-saved-twice-in-a-cut.md). The method is the first one above, with the holiday workload alone, on 32 AMD EPYC cores. These are all the runs, in order.
+
+| | `f7b26e7c` | `d10ab417` |
+|---|---|---|
+| Read p99 | 42,992, 10,551, 41,157, 3,326 ms | 1,548, 33,554, 34,341, 16,712 ms |
+| Write p99 | 35,652, 3,670, 33,423, 2,163 ms | 795, 25,690, 26,214, 8,356 ms |
+| Read p99 before the cut | 10,748, 1,647, 3,604, 1,171 ms | 518, 1,573, 1,221, 721 ms |
+| Read p99 from second 30 to 80 | 15,532, 3,310, 31,064, 319 ms | 1,548, 5,210, 3,244, 1,090 ms |
+| Kept up with the load | No, yes, no, yes | Yes, no, no, no |
+| Unanswered | 149,784, 0, 190,087, 0 | 0, 0, 0, 0 |
+| CPU time of all processes | 1,590, 1,478, 1,632, 1,442 s | 1,456, 1,482, 1,478, 1,400 s |
+| Wall time | 193, 178, 196, 177 s | 178, 190, 188, 179 s |
+| Time that the cores waited for their host | 1.0, 0.7, 1.1, 1.0 s | 0.4, 1.0, 1.3, 0.6 s |
+
+Nothing was wrong or refused in any run. These are the windows, as above.
+
+| Build | Run | Windows |
+|---|---|---|
+| `f7b26e7c` | 1 | 7832 10748 10355 9044 15532 13042 8094 2179 42992 39584 32899 23593 |
+| | 2 | 1647 905 1860 1499 1270 881 3310 1090 8028 9961 10551 9306 |
+| | 3 | 3604 3342 5669 5865 10945 10486 20709 31064 41157 38535 33817 11600 |
+| | 4 | 1016 1171 2195 319 140 230 315 309 3326 2540 1040 397 |
+| `d10ab417` | 1 | 518 252 3228 1548 142 175 117 251 1065 1106 1253 1106 |
+| | 2 | 465 1573 6423 5210 2523 2056 3293 2212 33554 32899 26345 19399 |
+| | 3 | 1040 1221 4391 1311 3244 2359 1262 1335 34341 31982 25297 18481 |
+| | 4 | 307 721 4227 893 195 89 86 1090 1876 16712 16384 10813 |
+
+These runs do not rank the builds. The old one did far worse than in the last section, and both of its stalls were in runs that were seconds behind before the cut. The new one stalled from better starts, so it may still recover less well.
+Each run draws new keys, and so puts the hottest carts on other nodes. We suspect that of the spread, so a further comparison should fix `--seed`.
