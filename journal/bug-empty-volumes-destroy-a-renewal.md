@@ -32,6 +32,9 @@ The cart is still destroyed if the volumes stay away for over an hour, or if eve
 
 After W disks are truly replaced together, the sweep stands still for an hour, as it does while W members are down. Carts are hidden on time. "Together" is within one round of pings, which takes minutes with 600 nodes, or while some node is away and learns of both at once. With W=1 it is every new disk.
 
+At first the wait also held up `datacenter add`, which read the same word on handing over. Independent testing found that, and now only pongs carry it.
+
 ## Tests
 
+`a_new_data_center_does_not_wait_for_volumes` shows that regression.
 `a_renewal_holds_although_both_its_nodes_start_on_empty_volumes_for_a_while` and `owners_that_restart_wait_for_the_volumes_that_others_saw_go` fail without the fix. `empty_volumes.rs` also bounds the cost, and has the two expected failures. The simulator waits 70 s in place of an hour.

@@ -20,3 +20,7 @@ The expected failure is `an_add_that_was_answered_in_time_expires_though_another
 
 **Test.** `a_retry_that_began_a_new_cart_does_not_expire_with_its_first_attempt` and `both_attempts_follow_whatever_is_done_to_the_new_cart` fail without the fix.
 The tester's script now loses none of 60: plain, with `expires_in`, and over slow links.
+
+## During an upgrade
+
+The rule is a reader's, and does not wait for `upgrade finish`. Independent testing showed a new node with such a line where a node on 0.2.0 had none, in 16 carts of 16. That is open, and has no test, since the suite has no real old build.

@@ -516,15 +516,10 @@ impl Local {
             .own_done_before
             .filter(|(run, _)| *run == self.run);
         let done_before = known.map_or(Time::default(), |(_, time)| time);
-        // So those wait too that have not seen the disks go.
-        let done_before = match self.awaits_volumes() {
-            true => Some(Time::default()),
-            false => Some(done_before).filter(|_| !self.partitions.strays().is_empty()),
-        };
-        self.store.is_open().then_some(Handover {
+        self.store.is_open().then(|| Handover {
             run: self.run,
             now: self.now,
-            done_before,
+            done_before: Some(done_before).filter(|_| !self.partitions.strays().is_empty()),
         })
     }
 
@@ -550,9 +545,14 @@ impl Local {
 
     /// What this node's pongs tell of.
     pub fn news_for_expiry(&self) -> ForExpiry {
+        let mut handover = self.handover();
+        // So those wait too that have not seen the disks go.
+        if let Some(handover) = handover.as_mut().filter(|_| self.awaits_volumes()) {
+            handover.done_before = Some(Time::default());
+        }
         ForExpiry {
             clock: self.own_clock(),
-            handover: self.handover(),
+            handover,
         }
     }
 

@@ -1,6 +1,6 @@
 //! A disk that has given way to an empty one may come back, with the only copies of a renewal.
 
-use cartwheel_ring::Key;
+use cartwheel_ring::{Key, Step, Verb};
 use cartwheel_sim::{Cluster, Host, cart, seconds};
 
 use crate::expiry::{has_mug, mug_for};
@@ -106,4 +106,17 @@ mod known_issues {
             cluster.hosts().for_each(|host| cluster.restart(host));
         });
     }
+}
+
+#[test]
+fn a_new_data_center_does_not_wait_for_volumes() {
+    let (mut cluster, [asked, b, c]) = crate::nine(&cart("k"));
+    cluster.run_for(seconds(120));
+    [b, c].into_iter().for_each(|host| cluster.wipe(host));
+    [b, c].into_iter().for_each(|host| cluster.start(host));
+    cluster.run_for(seconds(15));
+    cluster.change_datacenters(Verb::Add, 3, asked).unwrap();
+    cluster.run_for(seconds(1));
+    (0..3).for_each(|_| _ = cluster.join_with_care(3));
+    assert!(cluster.run_until(seconds(40), |it| it.step_at(asked) >= Step::Second));
 }
