@@ -288,6 +288,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A retry left its cart a short deadline that had never seen it](bug-retry-leaves-a-short-deadline.md) (fixed).
 - [A retry can shorten a renewal that a checkout has voided](bug-retry-shortens-a-void-renewal.md) (open).
 - [An add can expire with a deadline that a checkout beyond a cut should have dropped](bug-add-expires-after-a-checkout-beyond-a-cut.md) (open).
+- [A closed client's `EXPIRE` can take a later add](bug-closed-expire-takes-a-later-add.md) (open).
 - [An add that overflowed showed until it was taken back](bug-overflow-shows.md) (mostly fixed): its home now holds it back.
 - [Five bugs that were given tests, and no fix](bugs-left-in-the-doors.md) (open).
 - [A removal behind a slow link lost its `expires_in`](bug-slow-removal-drops-its-lifetime.md) (fixed): a slow read passed for a repeat.

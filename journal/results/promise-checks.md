@@ -1146,3 +1146,18 @@ This has the last change to the product. A model that wrote none of it ran its o
 | The scripts of the bugs that 0.2.0 had, without their controls | 99 cases | [One still fails](../bug-merge-retry-takes-a-later-line.md). Another failed in its set-up, and passed when repeated |
 
 It found [one new bug](../bug-retries-drop-the-next-deadline.md). One lead was not traced: in a join, an add that took 0.42 s was told the value of a concurrent `HSET`. That did not recur in 16,000 histories.
+
+## `96efcd49`
+
+One small fix to `datacenter add` came after this. A model that wrote none of the product made 64 short runs, at a load average of about 200. **Of 182 promises, 49 held, 81 are broken by a known issue, 3 were newly broken, and 49 were not checked.** The mapping is model-labelled. These runs showed 15 of the 81.
+
+| Runs | Checked | Findings |
+|---|---|---|
+| The recorder, in eleven modes | 419,153 requests, 173,135 saved writes | No loss. 28 reads of one cart showed an edit before its cause, once a cut-off holder had been replaced. 18 adds answered nil, two retries got 413, and five degraded writes took 2.3 to 3.0 s |
+| Features and types | 146,959 requests | No loss. A retried checkout put one line back |
+| Random faults on other shapes of cluster, eight | 37,882 saved writes | None |
+| An upgrade from `f7b26e7c`, back and forward | 20,406 requests, 8,440 saved writes | None |
+| The data of earlier builds | 10,852 checks | None |
+| Clients that close | 3,775 cases | [A new loss](../bug-closed-expire-takes-a-later-add.md) |
+
+Not traced: one negative `HINCRBY` that was refused with W nodes in reach, one backup that failed during faults, and 32 refused writes as data centers changed in an outage.
