@@ -84,7 +84,7 @@ spec:
                 matchLabels: { app: cartwheel }
       containers:
         - name: cartwheel
-          image: cartwheel:0.2.0
+          image: cartwheel:0.4.0
           args:
             - node
             - --name=$(POD_NAME)

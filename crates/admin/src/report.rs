@@ -58,11 +58,8 @@ impl Admin {
             founded: status.founded,
             settled: status.settled,
             lacks_rows: status.lacks_rows,
-            holds_for_others: Some(status.holds_for_others).filter(|_| {
-                status.founded
-                    && status.disk_works
-                    && self.handle.level().of_protocol() >= cartwheel_protocol::Level::V12
-            }),
+            holds_for_others: Some(status.holds_for_others)
+                .filter(|_| status.founded && status.disk_works),
             holed_partitions: status.holed_partitions as u64,
             disk_works: status.disk_works && !self.disk_hangs(),
             disk_is_full: status.disk_is_full,

@@ -50,7 +50,6 @@ pub struct Draft<'a> {
     /// A command went ahead only because the key had not expired, or has counted on from its total.
     needs_the_key: bool,
     footing: Footing,
-    pub(crate) may_store_totals: bool,
     seed: u64,
     moment: &'a Moment,
     now: Now,
@@ -86,7 +85,6 @@ impl<'a> Draft<'a> {
             earlier_changes: 0,
             needs_the_key: false,
             footing: basis.footing,
-            may_store_totals: basis.may_store_totals,
             seed: basis.seed,
             moment: basis.moment,
             now,
@@ -569,7 +567,6 @@ mod tests {
             moment: &found.moment,
             footing: Footing::Quorum,
             own_clock: Timestamp(0),
-            may_store_totals: true,
             seed: 0,
             max_reply_bytes: 1000,
         };

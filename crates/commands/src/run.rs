@@ -31,8 +31,6 @@ pub struct Basis<'a> {
     pub footing: Footing,
     /// This node's wall clock. It stands in for the moment's clocks in what is shown, and sets no deadline.
     pub own_clock: Timestamp,
-    /// Whether every node can read a stored score that has its total beside it.
-    pub may_store_totals: bool,
     /// For `HRANDFIELD`.
     pub seed: u64,
     /// The room for the first command's reply.

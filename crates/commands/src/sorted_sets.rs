@@ -375,7 +375,7 @@ fn give(key: &mut Draft, member: &Field, score: f64) {
 fn keep(key: &mut Draft, member: &Field) {
     if !key.has_assigned(member) {
         let (assigned, _) = key.value(member).map(assigned_in).unwrap_or_default();
-        let total = score(key, member).filter(|it| *it != assigned && key.may_store_totals);
+        let total = score(key, member).filter(|it| *it != assigned);
         assign_again(key, member, assigned, total);
     }
 }

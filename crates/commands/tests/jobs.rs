@@ -32,7 +32,6 @@ impl Key {
             moment,
             footing,
             own_clock: now,
-            may_store_totals: true,
             seed: 0,
             max_reply_bytes: 1 << 20,
         };

@@ -19,7 +19,6 @@ fn run(row: &mut Row, node: usize, time: usize, step: Step) -> Row {
         moment: &Moment::default(),
         footing: Footing::Quorum,
         own_clock: timestamp,
-        may_store_totals: true,
         seed: Rng::with_seed((3 * time + node) as u64).u64(..),
         max_reply_bytes: usize::MAX,
     };

@@ -26,7 +26,6 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub(crate) use self::packing::{pack, pack_attempts, unpack, unpack_attempts};
-use crate::Level;
 
 /// A context carries no more receipts than this, in about so many bytes.
 pub(crate) const MAX_IN_CONTEXT: usize = 16;
@@ -207,9 +206,8 @@ pub(crate) fn is_degraded(records: &[u8]) -> bool {
     records.starts_with(DEGRADED)
 }
 
-/// An older node would find no receipts in such a context.
-pub(crate) fn mark_as_degraded(records: &mut Bytes, level: Level) {
-    if level >= Level::V12 && !is_degraded(records) {
+pub(crate) fn mark_as_degraded(records: &mut Bytes) {
+    if !is_degraded(records) {
         *records = [DEGRADED, records].concat().into();
     }
 }

@@ -8,8 +8,10 @@ use crate::expiry::Rules;
 pub enum Level {
     /// Release 0.2.0: wire version 11 and disk format 6.
     V11,
-    /// Wire version 12 and disk format 7.
+    /// Release 0.3.0: wire version 12 and disk format 7.
     V12,
+    /// Wire version 13 and disk format 8.
+    V13,
 }
 
 impl Level {
@@ -18,14 +20,14 @@ impl Level {
     pub(crate) fn rules_of_expiry(self) -> Rules {
         match self {
             Self::V11 => Rules::Footings,
-            Self::V12 => Rules::Signs,
+            Self::V12 | Self::V13 => Rules::Signs,
         }
     }
 
     pub const fn of_wire_version(version: u8) -> Self {
         match version {
-            ..=11 => Self::V11,
-            12.. => Self::V12,
+            ..=12 => Self::V12,
+            13.. => Self::V13,
         }
     }
 }

@@ -411,7 +411,7 @@ impl Local {
                 || !self.view.is_present(self.me)
             {
                 self.partitions.caretaking = Default::default();
-            } else if self.settings.level >= crate::Level::V12 {
+            } else {
                 for partition in lost_votes {
                     (self.partitions.caretaking).begin(partition, ring_before.owners(partition));
                 }

@@ -455,7 +455,6 @@ impl Node {
     /// The driver calls this once the disk has the level's label, and before it hands over any message of that level.
     pub fn raise_level(&mut self, level: crate::Level) {
         self.local.settings.level = level.max(self.local.settings.level);
-        (self.local.peers).follow_level(level, self.local.view.present());
     }
 
     /// How much of its time the node has lately had nothing to do, from 0 to 1. Background work leaves clients some of that.

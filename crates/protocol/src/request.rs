@@ -264,10 +264,10 @@ impl Found {
         self.moment = moment;
     }
 
-    /// How the key's last cart ended, if it shows no line. Only at [`Level::V12`](crate::Level::V12) do rows say that.
-    pub fn epitaph(&self, level: crate::Level) -> Option<Epitaph> {
+    /// How the key's last cart ended, if it shows no line.
+    pub fn epitaph(&self) -> Option<Epitaph> {
         let stored = self.remains.as_ref().unwrap_or(&self.decoded);
-        Epitaph::if_known(stored).filter(|_| level >= crate::Level::V12)
+        Epitaph::if_known(stored)
     }
 
     /// What [`Read::max_bytes`] limits.

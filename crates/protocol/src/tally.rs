@@ -5,10 +5,6 @@
 //! and each add of a convoy. Putting a unit back twice changes nothing.
 
 use cartwheel_causal::{Field, Row};
-use cartwheel_ring::NodeId;
-
-use crate::Level;
-use crate::serve::Turn;
 
 /// The dots of the units that `delta` adds to these fields.
 pub(crate) fn units(delta: &Row, fields: &[Field]) -> Row {
@@ -23,11 +19,6 @@ pub(crate) fn before(report: &Row, units: &Row) -> Row {
 /// The report after one more turn.
 pub(crate) fn after(report: &Row, delta: &Row, fields: &[Field]) -> Row {
     report.merge(&part(delta, fields))
-}
-
-/// Whether an entry puts its own units back.
-pub(crate) fn is_kept_by(entry: NodeId, turn: &Turn) -> bool {
-    entry == turn.me || turn.settings.level >= Level::V12
 }
 
 fn part(delta: &Row, fields: &[Field]) -> Row {

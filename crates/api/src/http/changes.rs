@@ -142,9 +142,9 @@ pub async fn read_changes(
             found => break (page, found?),
         }
     };
-    let (mut states, level) = (Vec::new(), store.handle.level().of_protocol());
+    let mut states = Vec::new();
     for (named, mut found) in page.carts.into_iter().zip(found) {
-        let cause = match End::among(&named.ends, found.epitaph(level)) {
+        let cause = match End::among(&named.ends, found.epitaph()) {
             _ if found.decoded.key_type().is_some() => Cause::Write,
             Some(End::Expired(last)) => {
                 found.decoded = last;

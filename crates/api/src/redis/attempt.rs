@@ -6,7 +6,7 @@ use std::time::Instant;
 use cartwheel_commands::{
     Answer, Basis, Command, Footing, Interpreter, Job, Kind, Outcome, Reply, ReplyTooLarge, Run,
 };
-use cartwheel_protocol::{self as node, Edit, Found, Level, Read, Refusal, Request, Source, Write};
+use cartwheel_protocol::{self as node, Edit, Found, Read, Refusal, Request, Source, Write};
 use cartwheel_ring::Key;
 use cartwheel_runtime::clock;
 use tokio::task::yield_now;
@@ -323,22 +323,13 @@ impl<'a> Attempt<'a> {
         max_reply_bytes: usize,
         holds_the_key: bool,
     ) -> Result<Result<Outcome, ReplyTooLarge>, Failure> {
-        let level = self
-            .execution
-            .environment
-            .store
-            .handle
-            .level()
-            .of_protocol();
         if self.job.commands()[0].has_a_script() {
             let (store, job, found) = (
                 self.execution.environment.store,
                 self.job.clone(),
                 found.clone(),
             );
-            let run = move |lua: &Interpreter| {
-                job.run_with(basis_of(&found, level, max_reply_bytes), lua)
-            };
+            let run = move |lua: &Interpreter| job.run_with(basis_of(&found, max_reply_bytes), lua);
             let credential = self.execution.environment.client.credential();
             let running = Box::pin(store.scripts.run(
                 &store.checker,
@@ -349,7 +340,7 @@ impl<'a> Attempt<'a> {
             return running.await;
         }
         let scheduler = &self.execution.environment.client.limits.scheduler;
-        let mut run = Run::new(self.job, basis_of(found, level, max_reply_bytes));
+        let mut run = Run::new(self.job, basis_of(found, max_reply_bytes));
         loop {
             if let Break(outcome) = run.advance() {
                 return Ok(outcome);
@@ -435,7 +426,7 @@ impl<'a> Attempt<'a> {
     }
 }
 
-fn basis_of(found: &Found, level: Level, max_reply_bytes: usize) -> Basis<'_> {
+fn basis_of(found: &Found, max_reply_bytes: usize) -> Basis<'_> {
     let footing = match found.source {
         Source::Fragments => Footing::Fragments,
         Source::OldDisk => Footing::OldDisk,
@@ -448,7 +439,6 @@ fn basis_of(found: &Found, level: Level, max_reply_bytes: usize) -> Basis<'_> {
         moment: &found.moment,
         footing,
         own_clock: clock::timestamp(),
-        may_store_totals: level >= Level::V12,
         seed: rand::random(),
         max_reply_bytes,
     }

@@ -25,7 +25,7 @@ use crate::timing::serve::TURNS_PATIENCE;
 use crate::timing::write::{
     ANSWER_WITHIN, CLIENTS_PATIENCE, LATE_RECOUNT, LATE_RECOUNT_UNTIL_AGE, RECOUNT_UNTIL_AGE,
 };
-use crate::{Level, Map, Read, Reply, Saved, Ticket, Time, tally};
+use crate::{Map, Read, Reply, Saved, Ticket, Time, tally};
 
 /// The adds of one convoy.
 pub(super) struct Recount {
@@ -75,9 +75,6 @@ pub(super) fn round_trip(peers: &Peers, owners: &[NodeId], r: usize) -> Duration
 /// Call as an edit is sent to its home, which must not sift out the removals that it only repeats. One that is moving in must also
 /// know the lines that the edit may end.
 pub(super) fn tell_of_read(local: &mut Local, reading: &Reading) {
-    if local.settings.level < Level::V12 {
-        return;
-    }
     let key = &reading.read.key;
     for owner in local
         .view

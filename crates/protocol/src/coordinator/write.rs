@@ -418,7 +418,6 @@ impl Writing {
             .is_some_and(|it| !it.covers(&findings.objections));
         // Owners that are moving in report nothing, but make a read's quorum together with their caretakers.
         let may_have_caretakers = known.is_none()
-            && local.settings.level >= crate::Level::V12
             && local.peers.has_met_a_voter()
             && owners
                 .iter()
@@ -467,7 +466,6 @@ impl Writing {
                 degraded,
                 has_usual_w,
                 laggards.clone(),
-                local.settings.level,
             );
             local.counters.writes += 1;
             local.counters.renewals_without_reads += u64::from(saved.renewed.is_some());

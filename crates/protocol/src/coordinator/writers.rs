@@ -21,7 +21,7 @@ use crate::local::Local;
 use crate::message::Id;
 use crate::serve::{Claim, Delta, Findings, Stamped, Standing, Untaken, Wanted};
 use crate::store::Parcel;
-use crate::{DEADLINE, Edit, Laggards, Level, Saved, Ticket, Time, Write, expiry};
+use crate::{DEADLINE, Edit, Laggards, Saved, Ticket, Time, Write, expiry};
 
 pub(super) type WriteConvoys = Convoys<Destination, Writer>;
 
@@ -135,8 +135,7 @@ impl Writer {
             Some(_) => w.max(Some(local.settings.w)),
             None => w,
         };
-        let may_be_dated =
-            local.settings.level >= Level::V12 && context.is_some() && !plan.is_for_an_object;
+        let may_be_dated = context.is_some() && !plan.is_for_an_object;
         let mut date = may_be_dated.then(|| local.time().time);
         plan.began = date;
         plan.date = date.take_if(|_| may_miss_a_merge(local, &key, w));
@@ -365,7 +364,7 @@ impl Writer {
         carried.chain(self.receipt())
     }
 
-    fn updated_context(&self, is_degraded: bool, level: Level) -> Option<Context> {
+    fn updated_context(&self, is_degraded: bool) -> Option<Context> {
         let old = self.context.as_ref()?;
         let mut context = match &self.issuers_dead {
             Some(dead) if dead.run_count() > Row::FEW_RUNS => {
@@ -381,7 +380,7 @@ impl Writer {
             context.records = idempotency::for_context(receipts.iter(), &seen, is_degraded);
         }
         if is_degraded || self.may_outrun_its_cause {
-            idempotency::mark_as_degraded(&mut context.records, level);
+            idempotency::mark_as_degraded(&mut context.records);
         }
         Some(context)
     }
@@ -437,12 +436,11 @@ impl Writer {
         degraded: bool,
         has_usual_w: bool,
         laggards: Laggards,
-        level: Level,
     ) -> Saved {
         let degraded = degraded || self.was_degraded;
         Saved {
             token: self.stamping.token(&self.delta),
-            context: self.updated_context(degraded, level),
+            context: self.updated_context(degraded),
             known: (self.first_report.as_ref().or(known))
                 .filter(|_| self.report)
                 .cloned(),

@@ -6,7 +6,7 @@ use cartwheel_ring::NodeId;
 
 use crate::local::Local;
 use crate::message::GossipMessage;
-use crate::{Level, Map, Time, Traffic};
+use crate::{Map, Time, Traffic};
 
 /// Whether clients should be sent to a node.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -35,7 +35,7 @@ impl ClosedPorts {
     }
 
     pub fn tell(&self, local: &mut Local, peer: NodeId) {
-        if self.own != Ports::Open && local.settings.level >= Level::V12 && is_near(local, peer) {
+        if self.own != Ports::Open && is_near(local, peer) {
             local.send(peer, Traffic::Gossip, GossipMessage::PortsClosed);
         }
     }

@@ -259,7 +259,7 @@ pub(crate) struct Stamped {
     pub stamp: Stamp,
     /// It is from a read or an earlier attempt, and is not to be amended.
     pub is_final: bool,
-    /// The write may begin a line, and is to have a [name](Stamp::name). Never before level 12.
+    /// The write may begin a line, and is to have a [name](Stamp::name).
     pub is_named: bool,
     pub renewal: Option<Box<Renewal>>,
 }

@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 use super::{HandedOver, Item, Peers, Standing, Turn};
 use crate::membership::View;
 use crate::timing::serve::{ASK_AGAIN_AFTER, SUCCESSION_LIFE, TURNS_PATIENCE};
-use crate::{Level, Map, Time};
+use crate::{Map, Time};
 
 /// The partitions whose keepers in this data center have changed lately.
 #[derive(Default)]
@@ -116,7 +116,7 @@ impl Turn<'_> {
 
     /// Founders have a new ring at every moment, and their writes cannot wait for them to agree.
     pub fn hands_turns_over(&self) -> bool {
-        self.settings.level >= Level::V12 && self.view.founded && !self.peers.is_founding()
+        self.view.founded && !self.peers.is_founding()
     }
 
     /// Asks those that are awaited, if that is due.

@@ -16,7 +16,6 @@ use super::peers::{Holder, Life};
 use super::route::{Few, Route};
 use super::{Duty, Peers, Request, Standing, Tag, ToReplica, Turn, Vote, Voter, Waiter};
 
-use crate::Level;
 use crate::message::Id;
 use crate::pairs::Covering;
 use crate::readiness::Readiness;
@@ -318,9 +317,8 @@ impl Poll {
         // In a founding all owners are new, and there is no caretaker.
         let may_seek_far =
             may_be_refused && turn.peers.has_met_a_voter() && !turn.peers.is_congested();
-        turn.settings.level >= Level::V12
-            && (self.seek_caretakers(turn, PREVIOUS_OWNERS_ASKED)
-                || may_seek_far && self.seek_caretakers(turn, CARETAKERS_SOUGHT))
+        self.seek_caretakers(turn, PREVIOUS_OWNERS_ASKED)
+            || may_seek_far && self.seek_caretakers(turn, CARETAKERS_SOUGHT)
     }
 
     fn seek_caretakers(&mut self, turn: &Turn, depth: usize) -> bool {

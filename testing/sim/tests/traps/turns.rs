@@ -152,7 +152,6 @@ impl Call {
             moment,
             footing: Footing::Quorum,
             own_clock: Timestamp(0),
-            may_store_totals: true,
             seed: 0,
             max_reply_bytes: 1 << 20,
         };

@@ -25,7 +25,7 @@ use crate::steps::Steps;
 use crate::store::Digest;
 use crate::time::millis;
 use crate::timing::ACKNOWLEDGEMENT_LIFE;
-use crate::{Level, Map, Time, Traffic};
+use crate::{Map, Time, Traffic};
 
 /// Allows for clocks that run at different rates.
 const CLOCK_SLACK: Duration = millis(200);
@@ -99,9 +99,7 @@ impl CatchUp {
     pub fn beat(&mut self, local: &mut Local, syncs: &mut Syncs) {
         self.check_epoch(local);
         (local.partitions).follow_unread_files(&local.view, &local.store);
-        if local.settings.level >= Level::V12 {
-            (local.partitions).store_heritage(&local.view, &mut local.store);
-        }
+        (local.partitions).store_heritage(&local.view, &mut local.store);
         if local.partitions.catching_up().is_empty()
             && local.partitions.unsettled().next().is_none()
         {
@@ -634,9 +632,7 @@ impl CatchUp {
         let none = Progress::default();
         let progress = self.progress.get(&partition).unwrap_or(&none);
         let facts = self.facts(local, partition, progress, &[]);
-        let caretakers = progress
-            .caretakers()
-            .filter(|_| local.settings.level >= Level::V12);
+        let caretakers = progress.caretakers();
         let (near, far): (Vec<_>, Vec<_>) =
             caretakers.partition(|it| local.view.dc_of(*it) == local.dc);
         match rule::grounds_to_vote(&facts) {

@@ -113,16 +113,13 @@ impl Batches {
         let mut replies = Map::default();
         if let (Reply::Done(done), Some(parts)) = (reply, self.parts.get(&batch)) {
             let mut before = done.findings.known.clone();
-            for (asker @ (entry, tag), delta) in &parts.deltas {
+            for (asker @ (_, tag), delta) in &parts.deltas {
                 let mut done = done.clone();
                 let after = (before.as_ref()).map(|it| tally::after(it, delta, &parts.reported));
                 if before.is_none() {
                     done.turn = done.turn.and(Some(tag.id));
                 }
-                done.findings.known = match tally::is_kept_by(*entry, turn) {
-                    true => before,
-                    false => after.clone(),
-                };
+                done.findings.known = before;
                 replies.insert(*asker, Reply::Done(done));
                 before = after;
             }

@@ -554,9 +554,7 @@ impl Write {
         let voters = smallvec::SmallVec::<[_; 3]>::from_iter(self.copies.voters(turn.me));
         let has_reported = |node| voters.iter().any(|it| it.node == node);
         let mut findings = self.findings.clone();
-        if tally::is_kept_by(entry, turn) {
-            findings.known = (findings.known).map(|it| tally::before(&it, &self.new_units));
-        }
+        findings.known = (findings.known).map(|it| tally::before(&it, &self.new_units));
         let done = Done {
             is_short: saved == Saved::Short,
             turn: is_of_its_turn.then_some(self.waiter.id),

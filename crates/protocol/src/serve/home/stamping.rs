@@ -6,7 +6,6 @@ use std::time::Duration;
 use cartwheel_causal::{Allocation, Row, STRING_FIELD, Stamp, Timestamp, is_item, makes_a_key};
 use cartwheel_ring::Key;
 
-use crate::Level;
 use crate::expiry::{self, Estimate, Renewal, Rules};
 use crate::serve::{Stamped, Standing, Turn, Wanted};
 
@@ -22,7 +21,6 @@ pub(super) struct Stamper<'a> {
     may_miss_a_write: bool,
     misses_an_owner: bool,
     rules: Rules,
-    has_names: bool,
     /// That of a write which ends nothing first.
     usual: OnceCell<Stamp>,
 }
@@ -48,7 +46,6 @@ impl<'a> Stamper<'a> {
                 || (holders.iter()).any(|it| turn.peers.link(it.node) != Standing::Silent),
             misses_an_owner: (owners.iter()).any(|it| turn.peers.link(*it) == Standing::Silent),
             rules: turn.settings.level.rules_of_expiry(),
-            has_names: turn.settings.level >= Level::V12,
             usual: OnceCell::new(),
         }
     }
@@ -94,8 +91,7 @@ impl<'a> Stamper<'a> {
         let may_hide_lines =
             || self.copy.has_moves() || stamp.born.is_none_or(|it| it >= stamp.made);
         let mut items = write.needs.iter().filter(|it| is_item(&it.field));
-        self.has_names
-            && write.request.is_some()
+        write.request.is_some()
             && items
                 .any(|it| it.value_bytes > 0 || !self.copy.has_line(&it.field) || may_hide_lines())
     }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{Life, Peers};
 use crate::membership::View;
 use crate::serve::Item;
-use crate::{Level, Map, Settings};
+use crate::{Map, Settings};
 
 /// As one node's cluster file has them.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +24,6 @@ pub(crate) struct Quorums {
 pub(super) struct KnownQuorums {
     own: Quorums,
     defaults: Quorums,
-    may_tell: bool,
     /// Each member's last word, and in which of its lives.
     theirs: Map<NodeId, (Life, Quorums)>,
     has_news: bool,
@@ -45,27 +44,17 @@ impl Peers {
     pub fn with_quorums(
         mut self,
         &Settings {
-            r,
-            w,
-            level,
-            ref layout,
-            ..
+            r, w, ref layout, ..
         }: &Settings,
     ) -> Self {
         self.quorums.own = Quorums { r, w };
         let (r, w) = cartwheel_ring::quorums(layout.replicas(), None, None);
-        (self.quorums.defaults, self.quorums.may_tell) = (Quorums { r, w }, level >= Level::V12);
+        self.quorums.defaults = Quorums { r, w };
         self
     }
 
-    pub fn follow_level(&mut self, level: Level, members: &[NodeId]) {
-        if level >= Level::V12 && !std::mem::replace(&mut self.quorums.may_tell, true) {
-            members.iter().for_each(|it| self.tell_quorums(*it));
-        }
-    }
-
     pub(in crate::serve) fn tell_quorums(&mut self, node: NodeId) {
-        if self.quorums.may_tell && self.quorums.own != self.quorums.defaults {
+        if self.quorums.own != self.quorums.defaults {
             self.send(node, Item::Quorums(self.quorums.own));
         }
     }
@@ -89,7 +78,6 @@ impl Peers {
         let (n, known) = (view.replicas(), &mut self.quorums);
         let overlap = |it: &Quorums| it.r.min(it.w) > 0 && it.r.saturating_add(it.w) > n;
         if !known.has_news
-            || !known.may_tell
             || !overlap(&known.own)
             || view.datacenters().have_changed()
             || settings.noted_w.is_some()

@@ -611,7 +611,7 @@ impl Reading {
         let (mut found, values) = answer(&self.read, merged, whole.clone(), &self.copies, degraded);
         found.records = self.sharing.for_context(&found.decoded);
         if degraded {
-            crate::idempotency::mark_as_degraded(&mut found.records, turn.settings.level);
+            crate::idempotency::mark_as_degraded(&mut found.records);
         }
         found.spent = spent;
         if degraded && !has_left_out {
