@@ -26,7 +26,7 @@ unless it has been cut off from most members in the last 30 s: owners on old dis
 - `reads_find_the_writes_that_two_joiners_took_while_they_knew_only_each_other`, from seed 41008352 at `a316d8b`, which had no cut and no replacement
 
 Each rule has a planted bug. In 168 further timings, each write was read as soon as it was answered. It was missed only if the answer came within 40 ms of the end of the new nodes' cut,
-which [no store can avoid](../docs/known-issues.md#what-no-store-can-do).
+which [no store can avoid](../docs/impossible.md).
 
 ## Cost
 

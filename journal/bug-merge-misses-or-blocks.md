@@ -25,7 +25,7 @@ A claim in the old format is never outbid. Nor is one that has taken the place o
 
 No merge can be exact there unless merges stop whenever two machines are down. Take two runs in which W members that own no copy are silent. In one they are dead. In the other they are cut off, and the guest removes
 the mug through them, which [B3](../testing/recorder/promise-list.md) says must be saved. The merge's side has received the same messages in both, so it either moves the mug in both, or refuses in both. To refuse, it would have to hear from all members but
-W - 1 at every login, and two dead machines of 600 would stop all merges. That is [the first thing that no store can do](../docs/known-issues.md#what-no-store-can-do).
+W - 1 at every login, and two dead machines of 600 would stop all merges. That is [the first thing that no store can do](../docs/impossible.md).
 
 Nor can the removal follow its graft after the heal. Take two more runs, in which the fallbacks are cut off and are sent the same removal, with the same context. In one it is sent just before the merge. In the other it is sent
 just after the merge was confirmed, by a shop that tidies the guest's cart away. Every node receives the same messages in the same order in both, and clocks that may differ by a moment cannot tell them apart. So the shopper's mug goes in both or stays in

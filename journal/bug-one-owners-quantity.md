@@ -15,7 +15,7 @@ The restarted owner may not report until it has synced, since its disk may be ol
 The restarted owner's copy cannot be merged in, since an old disk would bring back units that were removed. But it can object. It sends the dots that it has of the line, and if a degraded add's
 report lacks any, the add reads its line. If that read is degraded and lacks them too, the answer is nil.
 
-If both owners that have the earlier add are out of reach, the answer is still short. That is [a write whose every copy is out of reach](../docs/known-issues.md#what-no-store-can-do).
+If both owners that have the earlier add are out of reach, the answer is still short. That is [a write whose every copy is out of reach](../docs/impossible.md).
 To answer nil to every degraded add would hide it, but typed clients throw on nil, and every add on the small side of a cut would get it.
 
 ## Tests

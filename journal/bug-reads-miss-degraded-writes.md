@@ -25,7 +25,7 @@ An owner that was unreachable and is back is asked by every read, until it says 
 went past slow owners, reads the line for its answer, and gives no quantity if that takes over half a second.
 
 A holder that has been unreachable for 2.5 s is passed over, and the read is not degraded for that. Otherwise a data center that was cut off twice would
-stop the Redis reads of the other two. That is [the case that no store can avoid](../docs/known-issues.md#what-no-store-can-do).
+stop the Redis reads of the other two. That is [the case that no store can avoid](../docs/impossible.md).
 
 ## Tests
 

@@ -22,7 +22,7 @@ Otherwise it gets `-UNAVAILABLE`.
 
 Redis's own reads wait 1.8 s for owners that count as down. They still wait without limit for one that is only slow.
 
-A client that times out for another reason [still sends its adds again](../docs/known-issues.md#what-no-store-can-do). In the first five seconds of a cut,
+A client that times out for another reason [still sends its adds again](../docs/impossible.md). In the first five seconds of a cut,
 a pipeline that reads, writes and again reads one key takes long enough for that.
 
 ## Tests

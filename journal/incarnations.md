@@ -146,4 +146,4 @@ A simulated node cannot be copied, but a run can be repeated. So to revert a nod
 again up to the snapshot, and takes that run's node and disk. With these defences removed, random search found a reused
 dot at seed 8 (19 of 600 seeds failed), a replaced node still voting at seed 17, and a stale read at seed 210. Reverts
 that show no pause get runs of their own, on three nodes with no other fault, because [some of them cannot be
-detected](../docs/known-issues.md#what-no-store-can-do).
+detected](../docs/impossible.md).

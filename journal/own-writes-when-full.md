@@ -21,6 +21,6 @@ Only the last was built.
   no read that had its write was doubted, nor any of 100,000 keys that were never written.
 
 Bounded memory must in the end either refuse writes that it cannot clear, or trust them. Refusing breaks the promise that any W nodes save a write. Trusting goes wrong only where every copy of the old write is out of reach,
-which is [what no store can do](../docs/known-issues.md#what-no-store-can-do).
+which is [what no store can do](../docs/impossible.md).
 
 While all connections together are over their budget, one that writes now gives up half of its memory. It used to fall to 8 KiB at once, which would now lose nearly all of its notes.

@@ -29,7 +29,7 @@ The gains are from single runs of six or nine nodes on that rig, at 2,500 to 3,5
 | Reads under way at the heal also asked the holders that had just come back | A prompt read that has asked only on its own side does not | Not measured alone |
 | 32 KB of old requests were replayed to each peer | A peer that answers nothing is queued 8 KB | Not measured alone |
 
-The read that passes over a holder is within [the first limit](../docs/known-issues.md#what-no-store-can-do): that holder was silent under 150 ms ago, and its word came after the read had begun. **We did not extend the model for that, or for the shared copy.**
+The read that passes over a holder is within [the first limit](../docs/impossible.md): that holder was silent under 150 ms ago, and its word came after the read had begun. **We did not extend the model for that, or for the shared copy.**
 
 ## On a machine that ran nothing else
 

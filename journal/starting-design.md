@@ -57,7 +57,7 @@ removed node does so once an operator readmits it.
 
 **Where the contract departs from the original requirements.** It states four such limits. A checker excuses only a
 history that shows the stated condition. [The list of promises](../testing/recorder/promise-list.md#where-a-document-promises-less-than-the-requirements) finds nine more
-departures in its wording. Only [what no store can do](../docs/known-issues.md#what-no-store-can-do) is excused: the others are bugs, and so is the third limit here, unless those owners are cut off with most of their cluster.
+departures in its wording. Only [what no store can do](../docs/impossible.md) is excused: the others are bugs, and so is the third limit here, unless those owners are cut off with most of their cluster.
 So is whatever else goes beyond a limit's words, such as a write that a snapshot loses, or a stale read with a witness in reach. [The known defects](../docs/known-issues.md) list those that are open.
 1. *Size.* The cluster file limits a cart, to 1 MiB unless the operator raises it. Live names and values count, and 24
    bytes for each line, so that is some 25,000 lines. A write that would grow a cart beyond it is invalid, like an

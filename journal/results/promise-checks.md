@@ -268,7 +268,7 @@ One fix to expiry, `f0a0a9d`, came after the whole check above. Only these seven
 `testing/recorder/all 310101 --jobs 5` took 526 s with the dev build, on eight cores of a machine whose load average was 12 to 74. **Failed: 441 avoidable findings in 10 of 13 modes**,
 among 400,000 writes and 430,000 reads, **two runs of `features` and three stories.** Each sabotage broke the promise that it attacks, and every forgery was caught.
 
-The checker then excused more than [what no store can do](../../docs/known-issues.md#what-no-store-can-do): every answer that said `degraded`, late writes, and owners declared dead.
+The checker then excused more than [what no store can do](../../docs/impossible.md): every answer that said `degraded`, late writes, and owners declared dead.
 While any node at all was away, it also excused a retry that counted twice, and whatever a `DEL`, `HSET` or `HINCRBY` had missed. Those excuses are gone, and the same records now have **2,093 findings in 12 modes**.
 Whatever was a finding still is, though a few are now put down to a retry. Later runs must be compared with the last column.
 
@@ -485,7 +485,7 @@ The fall from 686 is no gain: the code is nearly the same, and this seed of `slo
 | [A request can be seen in part](../bug-request-seen-in-part.md) | 23 | 16 in `all` and 7 in `links`. The one cart that was traced had an edit that built on a degraded read |
 | [A degraded write is answered before its mark has arrived](../bug-answered-before-its-mark.md), going by the times | 3 | 2 in `all` and 1 in `links`, all within 0.1 s of the write's answer |
 | **New:** [a `DEL` leaves what an owner that is catching up holds](../bug-removal-passes-over-an-owner.md) | 2 | `moves`: two lines of one request, which stayed for good |
-| A full cart refused a retry whose first attempt was out of reach | 2 | `undead`. [No store can avoid that](../../docs/known-issues.md#what-no-store-can-do), but the recorder counts it, and it breaks D8 |
+| A full cart refused a retry whose first attempt was out of reach | 2 | `undead`. [No store can avoid that](../../docs/impossible.md), but the recorder counts it, and it breaks D8 |
 | [One dot stands for a whole record](../bug-one-dot-stands-for-a-record.md) | 1 | `links`, in a `strict` read |
 | **New:** [a degraded read counts a retry twice just after a heal](../bug-settled-twin-travels-alone.md) | 1 | `links` |
 | Not traced, and perhaps the same | 1 | `leases`: a degraded read, in a fault, 0.5 s after the last of four attempts |
@@ -579,7 +579,7 @@ Of the four new bugs, [the stale `strict` read](../bug-read-keeps-ousted-votes.m
 |---|--:|---|
 | [A link that has just become slow is taken for a cut](../bug-slow-link-taken-for-a-cut.md) | 14 | `all,hot`: reads missed two degraded writes while the links carried 0.1 Mbit/s |
 | A degraded read counts a retry twice, perhaps [as is known](../bug-settled-twin-travels-alone.md) | 7 | 3 in `links` and 4 in `links,long`, in or just after flapping links. Not traced |
-| A full cart refused a retry whose first attempt was out of reach | 4 | `all,hot`: two writes, first sent to members that were being removed. [No store can avoid that](../../docs/known-issues.md#what-no-store-can-do), but it breaks D8 |
+| A full cart refused a retry whose first attempt was out of reach | 4 | `all,hot`: two writes, first sent to members that were being removed. [No store can avoid that](../../docs/impossible.md), but it breaks D8 |
 | **New:** a write is late after its coordinator's clock has jumped ahead | 4 | 3 in `crashes` and 1 in `disks`. These break D6 |
 | **New:** a read that spans a heal counts the votes of replaced owners | 2 | `undead`: a `strict` read, which breaks D12, and an `HGETALL` |
 | **New:** reads miss a write that a node held while it took its name | 2 | `undead`: a read, and a `DEL` that so left a line for good |
@@ -659,7 +659,7 @@ among 296,000 writes and 334,000 reads, **two stories, and one run of `features`
 | **New:** [`HINCRBY` answers with the previous owners' quantity](../bug-previous-owners-give-a-quantity.md) | 1 | `moves`, just after three mirrors joined |
 | [A process that takes a name at a new address holds writes](../bug-writes-refused-with-w-in-reach.md) | 1 | `undead`, for 2.5 s. It breaks D6 |
 | [A write is refused on a link that has just become very slow](../bug-writes-refused-with-w-in-reach.md), going by the times | 1 | `all,hot`: a write with `w=3`, at 0.1 Mbit/s. It breaks D5 |
-| A full cart refused a retry whose first attempt was out of reach | 1 | `all`. [No store can avoid that](../../docs/known-issues.md#what-no-store-can-do), but it breaks D8 |
+| A full cart refused a retry whose first attempt was out of reach | 1 | `all`. [No store can avoid that](../../docs/impossible.md), but it breaks D8 |
 
 | Run | Seed | Checked | Wrong | What was wrong |
 |---|--:|---|--:|---|

@@ -21,7 +21,7 @@ The last run was stopped after nine minutes, because the machine was needed.
 
 One run of nine nodes, before the fix for that refusal, also killed a node eleven times for 40 s, gave half of the restarted nodes new addresses, and had some shoppers use redis-py's cluster client. Of 181,394 commands:
 
-- Four adds counted twice, each within 2 s of a kill. That client [sends an add again](../../docs/known-issues.md#what-no-store-can-do).
+- Four adds counted twice, each within 2 s of a kill. That client [sends an add again](../../docs/impossible.md).
 - Two commands failed while the only node in their client's map restarted.
 - One read got an error as a dead owner came back, 3 s after another node had moved. Its cause was not established.
 - Five merges took between 2 and 2.3 s.

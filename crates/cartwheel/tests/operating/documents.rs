@@ -111,22 +111,22 @@ fn the_reference_names_every_command_and_setting() -> Result<()> {
     Ok(())
 }
 
-/// The fragment by which GitHub links to each heading of a Markdown text.
+/// The fragment by which GitHub links to a heading.
+fn anchor(heading: &str) -> String {
+    let title = heading.trim_start_matches('#').trim().to_lowercase();
+    title
+        .replace(' ', "-")
+        .chars()
+        .filter(|&c| c.is_alphanumeric() || c == '-' || c == '_')
+        .collect()
+}
+
+/// The fragments of all the headings of a Markdown text.
 fn anchors(markdown: &str) -> impl Iterator<Item = String> {
     markdown
         .lines()
         .filter(|line| line.starts_with('#'))
-        .map(|line| {
-            let title = line
-                .trim_start_matches('#')
-                .trim()
-                .to_lowercase()
-                .replace(' ', "-");
-            title
-                .chars()
-                .filter(|&c| c.is_alphanumeric() || c == '-' || c == '_')
-                .collect()
-        })
+        .map(anchor)
 }
 
 #[test]
@@ -184,7 +184,8 @@ fn the_journals_index_lists_every_entry() -> Result<()> {
 }
 
 #[test]
-fn the_readmes_known_issues_are_entries_of_the_full_list_in_its_order() -> Result<()> {
+fn the_readme_lists_every_known_loss_and_wrong_answer_and_links_to_the_other_issues() -> Result<()>
+{
     let readme = fs::read_to_string(repository().join("README.md"))?;
     let page = fs::read_to_string(repository().join("docs/known-issues.md"))?;
     let in_readme: Vec<_> = readme
@@ -195,9 +196,17 @@ fn the_readmes_known_issues_are_entries_of_the_full_list_in_its_order() -> Resul
         })
         .map(|(title, _)| title)
         .collect();
-    let on_page = page.lines().filter_map(|line| line.strip_prefix("### "));
-    assert!(!in_readme.is_empty());
-    assert_eq!(in_readme, Vec::from_iter(on_page));
+    let mut on_page = Vec::new();
+    for section in page.split("\n## ").skip(1) {
+        let title = section.lines().next().unwrap_or_default();
+        if ["Lost writes", "Wrong contents", "Stale reads"].contains(&title) {
+            on_page.extend(section.lines().filter_map(|line| line.strip_prefix("### ")));
+        } else {
+            let link = format!("](docs/known-issues.md#{})", anchor(title));
+            ensure!(readme.contains(&link), "README.md has no link to {title}");
+        }
+    }
+    assert_eq!(in_readme, on_page);
     Ok(())
 }
 
@@ -207,6 +216,19 @@ fn failing_tests(source: &str) -> impl Iterator<Item = String> {
         .split("#[should_panic")
         .skip(1)
         .filter_map(|test| Some(test.split_once("fn ")?.1.split_once('(')?.0.to_owned()))
+}
+
+#[test]
+fn whatever_no_store_can_do_has_a_proof_advice_and_a_test() -> Result<()> {
+    let page = fs::read_to_string(repository().join("docs/impossible.md"))?;
+    let entries: Vec<_> = page.split("\n### ").skip(1).collect();
+    assert!(!entries.is_empty());
+    for entry in entries {
+        for part in ["\n\n**Why.** ", "* Test", ":\n`"] {
+            ensure!(entry.contains(part), "this entry lacks {part:?}:\n{entry}");
+        }
+    }
+    Ok(())
 }
 
 /// So no entry is dropped while its bug is open, or kept once it is fixed.
@@ -226,20 +248,21 @@ fn the_known_issues_name_the_tests_of_every_open_bug_and_none_that_passes() -> R
             open.extend(failing_tests(module));
         }
     }
-    let page = fs::read_to_string(repository().join("docs/known-issues.md"))?;
-    let named: BTreeSet<_> = page
+    let pages = fs::read_to_string(repository().join("docs/known-issues.md"))?
+        + &fs::read_to_string(repository().join("docs/impossible.md"))?;
+    let named: BTreeSet<_> = pages
         .lines()
         .filter_map(|line| Some(line.trim().strip_prefix('`')?.strip_suffix('`')?.to_owned()))
         .collect();
     assert!(!open.is_empty());
     ensure!(
         open.is_subset(&named),
-        "docs/known-issues.md needs a line for each of {:?}",
+        "docs/known-issues.md or docs/impossible.md needs a line for each of {:?}",
         &open - &named
     );
     ensure!(
         named.is_subset(&failing),
-        "docs/known-issues.md names {:?}, which are not expected to fail",
+        "docs/known-issues.md or docs/impossible.md names {:?}, which are not expected to fail",
         &named - &failing
     );
     Ok(())

@@ -158,6 +158,7 @@ fn every_test_that_the_documents_name_exists() -> Result<()> {
     let document = concat!(
         include_str!("../../../../docs/guarantees.md"),
         include_str!("../../../../docs/known-issues.md"),
+        include_str!("../../../../docs/impossible.md"),
         include_str!("../../../../SECURITY.md")
     );
     let cluster = Cluster::start(spec(1))?;

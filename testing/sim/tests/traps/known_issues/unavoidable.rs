@@ -1,4 +1,4 @@
-//! What no store that always takes writes can do, and the choices next to that. `docs/known-issues.md` says why.
+//! What no store that always takes writes can do, and the choices next to that. `docs/impossible.md` says why.
 
 use cartwheel_checker::Write;
 use cartwheel_sim::{Revert, SlowLink, add, cart, millis, remove, seconds};
