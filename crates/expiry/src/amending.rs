@@ -11,7 +11,7 @@ use super::readings::SKEW;
 use super::records::{FIELDS, Lifetime, Record, is_involved, later, may_have_expired};
 use super::stamping::{Renewal, latest_birth, lines};
 use super::timeline::{Timeline, common};
-use super::{DEADLINE, Deadline, Rules};
+use super::{DEADLINE, Deadline};
 
 /// What a home tells its replicas of its own copy, for them to check.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -157,7 +157,6 @@ pub struct Review<'a> {
     pub began: Timestamp,
     /// The time by the entry's own clock.
     pub at_entry: Timestamp,
-    pub rules: Rules,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -172,9 +171,7 @@ pub struct Correction {
 impl Review<'_> {
     pub fn correction(&self) -> Correction {
         let mut correction = self.without_signs();
-        if self.rules == Rules::Signs
-            && let Some((before, homes)) = self.outlines
-        {
+        if let Some((before, homes)) = self.outlines {
             let signs = self.signs(&correction.ended, &before.merge(homes));
             correction.ended = correction.ended.merge(&signs);
         }

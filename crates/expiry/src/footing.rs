@@ -4,11 +4,9 @@
 //! was given, which shows that it has not been empty since. Otherwise it is an **orphan**, and takes no line that it did not see. If
 //! there is also a drop that it does not list, it is **void**, and takes only what has been shown as expired.
 //!
-//! Under [`Rules::Footings`](super::Rules) there are no signs, and its **footing** shakes a deadline instead. Emptying a cart kills the
+//! Release 0.2.0 saved no signs, so the **footing** of one of its deadlines shakes that instead. Emptying a cart kills the
 //! deadlines that it sees, whereas a renewal only supersedes them. So a renewal names the cart's first deadline, and if that is dead,
 //! some checkout has missed it. A first deadline has nothing to name, so one that is given in an outage is never sure.
-
-use std::time::Duration;
 
 use cartwheel_causal::{Dot, Row, STRING_FIELD, Sign, Span, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -19,9 +17,6 @@ use super::records::{Addendum, Lifetime, Record, later};
 use super::stamping::lines;
 use super::timeline::just_after;
 
-/// It takes longer than this to notice that an owner is out of reach. So that cannot have seen a younger line, or check it out.
-const UNSEEN_FOR: Duration = Duration::from_secs(1);
-
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Footing {
     #[default]
@@ -30,45 +25,6 @@ pub(super) enum Footing {
     FirstInAnOutage,
     /// The dot of the first deadline of those that have replaced each other. Under signs, only a blank one that replaces blank ones has this.
     Renews(Dot),
-}
-
-/// The footing of a cart's next deadline.
-#[derive(Debug, Clone, Copy, Default)]
-pub(super) struct NextFooting {
-    usual: Footing,
-    in_an_outage: Footing,
-}
-
-impl NextFooting {
-    /// For one that is given at `now`, in place of those that are `running`.
-    pub fn of(row: &Row, running: &[(Span, Lifetime)], now: Timestamp) -> Self {
-        let running = || running.iter().filter(|(_, it)| !it.is_blank());
-        let first = |(dots, it): &(Span, Lifetime)| match it.footing {
-            Footing::Renews(first) if !row.is_dead(first) => (None, first),
-            _ => (Some(it.born_before), dots.first()),
-        };
-        let first = running().map(first).min();
-        let usual = first.map_or(Footing::First, |(_, dot)| Footing::Renews(dot));
-        // Removing a cart's last line leaves a "never".
-        let would_tell =
-            |it: &Lifetime| it.footing != Footing::FirstInAnOutage && it.until != Deadline::Never;
-        let is_safe = running().any(|(_, it)| would_tell(it))
-            || lines(row).any(|(_, it)| now < later(it.made, UNSEEN_FOR));
-        Self {
-            usual,
-            in_an_outage: match is_safe {
-                true => usual,
-                false => Footing::FirstInAnOutage,
-            },
-        }
-    }
-
-    pub fn given(self, misses_an_owner: bool) -> Footing {
-        match misses_an_owner {
-            true => self.in_an_outage,
-            false => self.usual,
-        }
-    }
 }
 
 impl Lifetime {

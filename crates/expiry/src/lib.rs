@@ -34,7 +34,7 @@ pub use epitaph::Epitaph;
 pub use old_rows::conversion;
 pub use readings::{Clocks, Evidence};
 pub use records::{DEADLINE, Deadline, is_expiry_field, may_have_expired};
-pub use signs::{Rules, after_a_login, dots_of_lines, flags, with_signs};
+pub use signs::{after_a_login, dots_of_lines, flags, with_signs};
 pub use stamping::{Renewal, stamp_at_home, stamp_of_attempt, stamped};
 pub use takings::Taking;
 pub use timeline::{falls_due, unexpired};

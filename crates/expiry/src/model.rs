@@ -12,8 +12,8 @@ use super::stamping::lines;
 use super::tests::context_of;
 use super::timeline::Timeline;
 use super::{
-    Belief, Clocks, Deadline, Moment, Review, Rules, cleared, complete, delta, doubts, ends_first,
-    flags, outline, prepare, stamp_at_home, stamped, with_followers, with_signs,
+    Belief, Clocks, Deadline, Moment, Review, cleared, complete, delta, doubts, ends_first, flags,
+    outline, prepare, stamp_at_home, stamped, with_followers, with_signs,
 };
 
 const SEEDS: u64 = 2000;
@@ -31,7 +31,6 @@ type Lines = BTreeSet<u64>;
 #[derive(Default)]
 struct World {
     rows: [Row; NODES],
-    rules: Rules,
     now: u64,
     counters: [u64; NODES],
     /// The second rounds that have yet to be made.
@@ -42,23 +41,7 @@ struct World {
     log: Vec<String>,
 }
 
-/// Under the rules of the newest level, and those of an upgrade that is not finished.
-fn at_both_levels(history: impl Fn(u64, Rules)) {
-    for rules in [Rules::Signs, Rules::Footings] {
-        (0..SEEDS).for_each(|seed| history(seed, rules));
-    }
-}
-
 impl World {
-    fn under(rules: Rules) -> Self {
-        let log = vec![format!("{rules:?}")];
-        Self {
-            rules,
-            log,
-            ..Self::default()
-        }
-    }
-
     fn begin(&mut self, what: std::fmt::Arguments) -> u64 {
         self.now += STEP;
         self.log.push(format!("{}: {what}", self.now));
@@ -88,10 +71,7 @@ impl World {
         let [home, replica] = nodes.map(|it| &self.rows[it]);
         let stamp = stamp_at_home(home, ends_first, now, is_degraded(nodes));
         complete(&mut plan, context, &allocation, Some(stamp));
-        let mut delta = delta(&plan, context, now, &allocation);
-        if self.rules == Rules::Signs {
-            delta = with_signs(delta, context);
-        }
+        let delta = with_signs(delta(&plan, context, now, &allocation), context);
         let delta = &stamped(delta, stamp, |_| true);
 
         let is_doubted = doubts(home, delta, Belief::of(home, delta).at_home(), || now)
@@ -108,10 +88,9 @@ impl World {
             clock: now,
             began: now,
             at_entry: now,
-            rules: self.rules,
         };
         let mut correction = review.correction();
-        if is_degraded(nodes) && self.rules == Rules::Signs {
+        if is_degraded(nodes) {
             correction.ended = correction.ended.merge(&flags(delta, context, &allocation));
         }
         self.store(nodes, delta);
@@ -150,11 +129,10 @@ impl World {
     }
 
     /// Gives the deadline, and what its writer read.
-    fn expire(&mut self, nodes: Pair, in_an_outage: bool, random: &mut Rng) -> (u64, Read) {
+    fn expire(&mut self, nodes: Pair, random: &mut Rng) -> (u64, Read) {
         let steps = [3, 10, 30, 1000][random.usize(..4)];
         let until = self.begin(format_args!("expire {nodes:?} in {steps}")) + steps * STEP;
         let mut read = self.read(nodes);
-        read.moment.misses_an_owner = in_an_outage;
         read.moment.may_lack_the_cart = is_degraded(nodes);
         let change = read.moment.assigning(Deadline::At(Timestamp(until)));
         self.write(nodes, Some(&read.context), vec![change]);
@@ -195,7 +173,7 @@ impl World {
         Read {
             lines: lines_of(&shown),
             context: context_of(&shown, &moment),
-            moment: moment.under(self.rules),
+            moment,
         }
     }
 
@@ -265,8 +243,8 @@ enum Overlaps {
 }
 
 /// One owner misses each request, and may be the home of the next.
-fn against_redis(seed: u64, rules: Rules, overlaps: Overlaps) {
-    let (mut world, mut redis) = (World::under(rules), Redis::default());
+fn against_redis(seed: u64, overlaps: Overlaps) {
+    let (mut world, mut redis) = (World::default(), Redis::default());
     let (random, mut reads) = (&mut Rng::with_seed(seed), Vec::new());
     for _ in 0..50 {
         let nodes = two_of(&[0, 1, 2], random);
@@ -297,7 +275,7 @@ fn against_redis(seed: u64, rules: Rules, overlaps: Overlaps) {
                 redis.at(world.now).lines.retain(|it| !lines.contains(it));
             }
             9..12 => {
-                let (until, read) = world.expire(nodes, false, random);
+                let (until, read) = world.expire(nodes, random);
                 if !redis.check(&read, &world, seed, overlaps) {
                     // A line that was late to expire has been given a deadline, which Redis has no cart for.
                     return;
@@ -319,12 +297,12 @@ fn against_redis(seed: u64, rules: Rules, overlaps: Overlaps) {
 
 #[test]
 fn an_owner_that_lags_changes_no_answer() {
-    at_both_levels(|seed, rules| against_redis(seed, rules, Overlaps::None));
+    (0..SEEDS).for_each(|seed| against_redis(seed, Overlaps::None));
 }
 
 #[test]
 fn adds_that_overlap_through_an_owner_that_lags_lose_no_line() {
-    at_both_levels(|seed, rules| against_redis(seed, rules, Overlaps::Unrepaired));
+    (0..SEEDS).for_each(|seed| against_redis(seed, Overlaps::Unrepaired));
 }
 
 /// A deadline, as its client knows it.
@@ -335,8 +313,8 @@ struct Given {
 }
 
 /// One cut, with an owner and the fallbacks on its small side. Each side keeps itself in step.
-fn across_a_cut(seed: u64, rules: Rules) {
-    let (mut world, random) = (World::under(rules), &mut Rng::with_seed(seed));
+fn across_a_cut(seed: u64) {
+    let (mut world, random) = (World::default(), &mut Rng::with_seed(seed));
     let sides: [&[usize]; 2] = [&[0, 1], &[2, 3, 4]];
     let (mut kept, mut deadlines, mut checkouts) = (Lines::new(), Vec::new(), Vec::new());
     let cut = random.u8(1..5);
@@ -346,9 +324,7 @@ fn across_a_cut(seed: u64, rules: Rules) {
         match random.u8(..8) {
             0..3 => _ = kept.insert(world.add(nodes)),
             3..5 => {
-                // Only footings count on a cut being noticed at once.
-                let is_noticed = step >= cut && rules == Rules::Footings;
-                let (until, read) = world.expire(nodes, is_noticed, random);
+                let (until, read) = world.expire(nodes, random);
                 let (at, saw) = (world.now, read.lines);
                 deadlines.push(Given { at, until, saw });
             }
@@ -385,12 +361,12 @@ fn across_a_cut(seed: u64, rules: Rules) {
 
 #[test]
 fn no_deadline_from_before_a_checkout_takes_a_later_add_on_either_side_of_a_cut() {
-    at_both_levels(across_a_cut);
+    (0..SEEDS).for_each(across_a_cut);
 }
 
 /// Any two nodes may take a request.
-fn through_any_nodes(seed: u64, rules: Rules) {
-    let (mut world, random) = (World::under(rules), &mut Rng::with_seed(seed));
+fn through_any_nodes(seed: u64) {
+    let (mut world, random) = (World::default(), &mut Rng::with_seed(seed));
     // The lines whose nodes knew that their cart had been emptied, and that no deadline has followed.
     let (mut afresh, mut reads) = (Lines::new(), Vec::new());
     for _ in 0..random.u8(8..45) {
@@ -415,7 +391,7 @@ fn through_any_nodes(seed: u64, rules: Rules) {
                 afresh.retain(|it| !lines.contains(it));
             }
             11..13 => {
-                world.expire(nodes, false, random);
+                world.expire(nodes, random);
                 afresh.clear();
             }
             13..15 => world.now += STEP * random.u64(..12),
@@ -434,7 +410,7 @@ fn through_any_nodes(seed: u64, rules: Rules) {
 
 #[test]
 fn an_add_whose_nodes_know_of_a_checkout_takes_no_earlier_deadline() {
-    at_both_levels(through_any_nodes);
+    (0..SEEDS).for_each(through_any_nodes);
 }
 
 /// No deadline passes before the heal. With `any`, a request may reach any two nodes.
@@ -445,7 +421,8 @@ fn split_against_redis(seed: u64, any: bool) {
         &mut Rng::with_seed(seed),
     );
     let sides: [&[usize]; 2] = [&[0, 1], &[2, 3, 4]];
-    let (cut, noticed, mut ends, mut reads) =
+    // The unused draw keeps each seed's history.
+    let (cut, _, mut ends, mut reads) =
         (random.u8(1..5), random.u8(1..9), vec![], Vec::<Read>::new());
     for step in 0..cut + random.u8(3..16) {
         let side = if any && random.bool() {
@@ -465,7 +442,6 @@ fn split_against_redis(seed: u64, any: bool) {
                 let until = 1_000_000 * random.u64(1..5);
                 world.begin(format_args!("expire {nodes:?} at {until}"));
                 let mut read = world.read(nodes);
-                read.moment.misses_an_owner = step >= noticed || is_degraded(nodes);
                 read.moment.may_lack_the_cart = is_degraded(nodes);
                 world.write(
                     nodes,
@@ -634,12 +610,12 @@ mod known_issues {
     #[test]
     #[should_panic = "seed 3446 loses"]
     fn no_history_of_one_cut_loses_an_add_to_a_dropped_deadline() {
-        across_a_cut(3446, Rules::Signs);
+        across_a_cut(3446);
     }
 
     #[test]
     #[should_panic = "a line has outlived its cart"]
     fn adds_that_overlap_through_owners_that_lag_expire_with_their_cart() {
-        (0..SEEDS).for_each(|seed| against_redis(seed, Rules::Signs, Overlaps::Repaired));
+        (0..SEEDS).for_each(|seed| against_redis(seed, Overlaps::Repaired));
     }
 }

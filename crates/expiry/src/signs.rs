@@ -14,15 +14,6 @@ use super::records::{DATING, DEADLINE, IDLE, Lifetime, Record, is_expiry_field, 
 use super::stamping::lines;
 use super::timeline::{Timeline, common};
 
-/// What a write may record of its doubts. Reads obey both kinds of record.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub enum Rules {
-    /// For a cluster that release 0.2.0 may share, which would take a sign for a shadow.
-    Footings,
-    #[default]
-    Signs,
-}
-
 /// A write's delta, with drops on the deadlines that it kills.
 pub fn with_signs(mut delta: Row, context: Option<&Context>) -> Row {
     if let Some(context) = context.filter(|it| it.last_field().is_some_and(is_expiry_field)) {
@@ -45,12 +36,9 @@ fn signed_part<'a>(context: &'a Context, delta: &Row) -> Cow<'a, Context> {
 
 /// What a merge saves with its last write if that empties the guest's cart, which it leaves as `row`: the end of the old deadline.
 /// The write's review finds any that the merge has not read, but its node may not live to save that.
-pub fn after_a_login(row: &Row, now: Timestamp, rules: Rules) -> Row {
+pub fn after_a_login(row: &Row, now: Timestamp) -> Row {
     let dropped = Timeline::at(row, now).older_than_every_line();
-    match rules {
-        Rules::Footings => dropped,
-        Rules::Signs => dropped.merge(&Sign::Drop.on(&dropped)),
-    }
+    dropped.merge(&Sign::Drop.on(&dropped))
 }
 
 /// What a write has yet to save, if most owners may have missed it.

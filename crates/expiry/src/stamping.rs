@@ -10,12 +10,11 @@ use cartwheel_causal::{Allocation, Change, Row, Sign, Span, Stamp, Timestamp, ma
 use serde::{Deserialize, Serialize};
 
 use super::Deadline;
-use super::footing::{Footing, NextFooting};
 use super::readings::SKEW;
 use super::records::{
     DATING, DEADLINE, LAPSE, Lifetime, Record, is_expiry_field, is_involved, later,
 };
-use super::signs::{Rules, settled};
+use super::signs::settled;
 use super::timeline::{Timeline, union};
 
 /// The birth of the carts that were stored before there were stamps.
@@ -96,14 +95,7 @@ pub struct Renewal {
 
 impl Renewal {
     /// For a write with this stamp. There is none unless it simply lengthens the life of a cart, which the write may begin.
-    pub fn of(
-        copy: &Row,
-        stamp: Stamp,
-        lifetime: Duration,
-        makes_a_line: bool,
-        misses_an_owner: bool,
-        rules: Rules,
-    ) -> Option<Self> {
+    pub fn of(copy: &Row, stamp: Stamp, lifetime: Duration, makes_a_line: bool) -> Option<Self> {
         let (now, end) = (stamp.made, later(stamp.made, lifetime));
         let (mut since, mut old_end, mut running) = (now, None, Vec::new());
         for (dots, old) in Lifetime::all_in(copy) {
@@ -115,20 +107,10 @@ impl Renewal {
             (since, old_end) = (since.min(old.since), old_end.max(Some(until)));
             running.push((dots, old));
         }
-        let (footing, settled) = match rules {
-            Rules::Footings => {
-                let next = NextFooting::of(copy, &running, now);
-                (next.given(misses_an_owner && !makes_a_line), Row::default())
-            }
-            Rules::Signs => (Footing::First, settled(&copy.hiding_moves())),
-        };
+        let settled = settled(&copy.hiding_moves());
         let listed = union(running.iter().map(|(_, it)| it.hidden.clone()));
         if !listed.covers(&Sign::Flag.all_in(&settled)) {
             // One copy does not show that most owners have the write which left that flag.
-            return None;
-        }
-        if footing == Footing::FirstInAnOutage {
-            // It must name its lines, or replacing their values would pass for a checkout.
             return None;
         }
         let mut births = vec![stamp.born?];
@@ -152,7 +134,6 @@ impl Renewal {
                 given: Some(now),
                 born_before: now,
                 births,
-                footing,
                 hidden: settled,
                 ..Lifetime::until(Deadline::At(end.max(old_end.unwrap_or(end))))
             },

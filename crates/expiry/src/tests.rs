@@ -10,8 +10,8 @@ use cartwheel_causal::{
 use super::records::{DEADLINE, FIELDS, Lapse, Record};
 use super::timeline::Timeline;
 use super::{
-    Clocks, Deadline, Moment, Renewal, Review, Rules, complete, conversion, delta, ends_first,
-    falls_due, outline, prepare, stamp_at_home, stamped,
+    Clocks, Deadline, Moment, Renewal, Review, complete, conversion, delta, ends_first, falls_due,
+    outline, prepare, stamp_at_home, stamped,
 };
 
 /// The write that a client makes at `now`, after reading `copy`. Its dots are in a lane of their own.
@@ -215,7 +215,6 @@ fn a_late_attempt_does_not_bring_back_the_line_that_its_retry_added_in_time() {
             clock: Timestamp(1500),
             began: Timestamp(490),
             at_entry: Timestamp(1500),
-            rules: Rules::Signs,
         };
         review.correction().stamp
     };
@@ -229,14 +228,7 @@ fn a_renewal_with_no_read_holds_while_a_line_from_just_before_it_is_left() {
     let hat = add_line(&Row::default(), 1, "hat");
     let cart = add_line(&hat, 100, "pen");
     let stamp = stamp_at_home(&cart, &Row::default(), Timestamp(105), false);
-    let renewal = Renewal::of(
-        &cart,
-        stamp,
-        Duration::from_secs(1),
-        false,
-        false,
-        Rules::Signs,
-    );
+    let renewal = Renewal::of(&cart, stamp, Duration::from_secs(1), false);
     let renewed = write(&cart, 105, |_| vec![renewal.unwrap().assigning()]);
     let row = renewed.merge(&hat.seen()).merge(&Sign::Flag.on(&hat));
     assert_eq!(items(&row, 1000), ["pen"]);

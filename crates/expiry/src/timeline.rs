@@ -20,12 +20,11 @@ use std::collections::BTreeSet;
 
 use cartwheel_causal::{Assignment, Dot, Moves, Row, STRING_FIELD, Span, Stamp, Timestamp};
 
-use super::footing::NextFooting;
 use super::records::{
     Addendum, DEADLINE, DESTROYED, Dating, FIELDS, IDLE, Lapse, Lifetime, PAST, PIN, Record,
     SIGHTING, is_involved,
 };
-use super::signs::{self, Rules};
+use super::signs;
 use super::spell::{Spell, State, spells_of};
 use super::stamping::{latest_birth, lines};
 use super::{Clocks, Deadline, Moment, Taking};
@@ -391,8 +390,6 @@ impl<'a> Timeline<'a> {
     /// What a write with the context of [`Self::shown`] goes by.
     pub fn moment(&self, clocks: Option<Clocks>) -> Moment {
         let now = Deadline::At(clocks.map_or(Timestamp(0), |clocks| clocks.earliest));
-        let running = self.running().map_or(&[][..], |it| &it.lifetimes);
-        let latest = clocks.map_or(Timestamp(u64::MAX), |it| it.latest);
         let lasts = |spell: &&Spell| match spell.state {
             State::Idle => now <= spell.until,
             State::Running => true,
@@ -419,11 +416,9 @@ impl<'a> Timeline<'a> {
             may_lack_the_cart: false,
             misses_an_owner: false,
             spares_unseen_carts: false,
-            rules: Rules::default(),
             settled: Some(signs::settled(&self.row))
                 .filter(|it| !it.is_empty())
                 .map(Box::new),
-            footing: NextFooting::of(self.left(), running, latest),
             blank: births.is_empty().then(|| self.only_blank()).flatten(),
             rebirth: self.rebirth(),
             shown: Some(Box::new((self.in_shown_lines(), Vec::from_iter(births)))),

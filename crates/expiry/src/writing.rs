@@ -4,12 +4,12 @@ use cartwheel_causal::{
     Allocation, CannotLower, Change, Context, Dot, Lowering, Plan, Row, Sign, Stamp, Timestamp,
 };
 
-use super::footing::{Footing, NextFooting};
+use super::footing::Footing;
 use super::records::{
     DATING, DEADLINE, DESTROYED, FIELDS, IDLE, LAPSE, Lifetime, PAST, Record, is_expiry_field,
     is_involved,
 };
-use super::signs::{Rules, settled};
+use super::signs::settled;
 use super::stamping::{latest_birth, lines};
 use super::timeline::just_after;
 use super::{Clocks, Deadline};
@@ -35,15 +35,13 @@ pub struct Moment {
     pub(super) new_birth: Timestamp,
     /// The earliest that a write which joins the cart takes.
     pub(super) rebirth: Timestamp,
-    pub(super) footing: NextFooting,
     /// One of the deadlines that a new one replaces, if the cart seems empty and they are all blank.
     pub(super) blank: Option<Dot>,
     /// The signs that are no news to a deadline.
     pub(super) settled: Option<Box<Row>>,
-    pub(super) rules: Rules,
     /// The read was degraded, so a key that it has never seen may well exist.
     pub may_lack_the_cart: bool,
-    /// An owner is out of reach, and a checkout there would not see a deadline that is given here.
+    /// An owner is out of reach.
     pub misses_an_owner: bool,
     /// A deadline is to be for no cart but those that the read showed, since its request may be older than any other.
     pub spares_unseen_carts: bool,
@@ -59,11 +57,6 @@ impl Moment {
             clocks,
             ..Self::default()
         }
-    }
-
-    #[must_use]
-    pub fn under(self, rules: Rules) -> Self {
-        Self { rules, ..self }
     }
 
     /// A flag is settled only if each copy that was read says so. Otherwise later writes may still miss what it stands for.
@@ -125,18 +118,14 @@ impl Moment {
         };
         let (covered, mut births) = self.shown.as_deref().cloned().unwrap_or_default();
         births.retain(|born| *born >= born_before);
-        let listed = || match &self.settled {
+        let hidden = match &self.settled {
             Some(signs) => self.hidden.merge(signs),
             None => self.hidden.clone(),
         };
-        let (footing, hidden) = match self.rules {
-            Rules::Footings => (
-                self.footing.given(self.misses_an_owner),
-                self.hidden.clone(),
-            ),
-            Rules::Signs if let Some(blank) = self.blank => (Footing::Renews(blank), listed()),
-            Rules::Signs if self.may_lack_the_cart => (Footing::FirstInAnOutage, listed()),
-            Rules::Signs => (Footing::First, listed()),
+        let footing = match self.blank {
+            Some(blank) => Footing::Renews(blank),
+            None if self.may_lack_the_cart => Footing::FirstInAnOutage,
+            None => Footing::First,
         };
         Lifetime {
             since: self.since.unwrap_or(now.max(after_lapse.unwrap_or(now))),

@@ -1,13 +1,10 @@
 //! Which release's messages and stored forms a node may make.
 
 use crate::WIRE_VERSION;
-use crate::expiry::Rules;
 
 /// A node reads the forms of every level, and makes only those of the one in force, which every member can read.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Level {
-    /// Release 0.2.0: wire version 11 and disk format 6.
-    V11,
     /// Release 0.3.0: wire version 12 and disk format 7.
     V12,
     /// Wire version 13 and disk format 8.
@@ -16,13 +13,6 @@ pub enum Level {
 
 impl Level {
     pub const NEWEST: Self = Self::of_wire_version(WIRE_VERSION);
-
-    pub(crate) fn rules_of_expiry(self) -> Rules {
-        match self {
-            Self::V11 => Rules::Footings,
-            Self::V12 | Self::V13 => Rules::Signs,
-        }
-    }
 
     pub const fn of_wire_version(version: u8) -> Self {
         match version {

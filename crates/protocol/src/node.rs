@@ -251,7 +251,6 @@ impl Node {
             None
         } else {
             self.local.store.feed.clock = self.local.own_clock();
-            self.local.store.feed.is_at_v12 = self.local.settings.level >= crate::Level::V12;
             (self.local.store).take_batch(|| self.local.entropy.u64(..))
         }
     }

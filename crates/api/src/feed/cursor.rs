@@ -83,7 +83,7 @@ pub(crate) struct Cursor {
     pub(super) turn: u16,
     /// A round ends, and the reader has caught up, once each member has been drained since it began.
     pub(super) round_began: Option<Timestamp>,
-    /// When the last whole round began, if leavers passed on their lists by then.
+    /// When the last whole round began.
     pub(super) read_until: Option<Timestamp>,
     /// For each data center, the departures that the reader knows of.
     pub(super) tallies: BTreeMap<String, Tally>,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cartwheel_causal::Timestamp;
-use cartwheel_protocol::{Fate, Level, Node};
+use cartwheel_protocol::{Fate, Node};
 use cartwheel_ring::{Awaits, Incarnation, Key, NodeId, Phase};
 use cartwheel_runtime::{Stopped, clock};
 use foldhash::{HashMap, HashSet};
@@ -73,15 +73,12 @@ struct Roster {
     /// Those that the cursor still has, each with its data center.
     gone: BTreeMap<NodeId, (String, Tally)>,
     tallies: BTreeMap<String, Tally>,
-    /// Leavers pass on their lists.
-    has_heirs: bool,
 }
 
 impl Roster {
-    fn of(node: &Node, known: &[NodeId], has_heirs: bool) -> Self {
+    fn of(node: &Node, known: &[NodeId]) -> Self {
         let mut roster = Self {
             tallies: losses::tallies(node.members()),
-            has_heirs,
             ..Self::default()
         };
         for (id, member) in node.members().all() {
@@ -144,7 +141,7 @@ impl Roster {
     }
 
     fn end_round(&self, cursor: &mut Cursor) {
-        cursor.read_until = cursor.round_began.take().filter(|_| self.has_heirs);
+        cursor.read_until = cursor.round_began.take();
         cursor.tallies.clone_from(&self.tallies);
         cursor.departed.clear();
         cursor.arrived.clear();
@@ -159,9 +156,8 @@ impl Roster {
 impl Feed {
     async fn roster(&self, cursor: &Cursor) -> Result<Roster, Stopped> {
         let known = Vec::from_iter(cursor.lists.keys().copied());
-        let has_heirs = self.handle.level().of_protocol() >= Level::V12;
         self.handle
-            .with_node(move |node, _| Roster::of(node, &known, has_heirs))
+            .with_node(move |node, _| Roster::of(node, &known))
             .await
     }
 

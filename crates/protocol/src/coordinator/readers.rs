@@ -335,9 +335,8 @@ impl Readers {
             && (expiry::is_involved(&found.decoded) || self.convoy.route.evidence != Evidence::None)
         {
             let (question, readers) = (&self.convoy.route, &mut self.convoy.riders);
-            let rules = local.settings.level.rules_of_expiry();
             match self.reading.judge_expiry(&local.turn(), found) {
-                Verdict::Show(row, moment) => found.show(row, moment.under(rules)),
+                Verdict::Show(row, moment) => found.show(row, moment),
                 Verdict::ReadAgain => {
                     return Expiries::read_again(local, convoys, question, take(readers));
                 }
@@ -345,7 +344,7 @@ impl Readers {
                     if let Some(epitaph) = ending.news {
                         (local.store).list_expiry(&question.key, &found.decoded, epitaph);
                     }
-                    found.show(row, moment.under(rules));
+                    found.show(row, moment);
                     return expiries.save_first(question, take(readers), found.clone(), ending);
                 }
             }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cartwheel_causal::{Allocation, Context, Plan, Row, Stamp, Timestamp};
 
-use crate::expiry::{self, RENEWAL_GRACE, Renewal, Review, Rules, is_expiry_field};
+use crate::expiry::{self, RENEWAL_GRACE, Renewal, Review, is_expiry_field};
 use crate::idempotency::KeyedRequest;
 use crate::serve::{Findings, Occasion, Stamped};
 use crate::{Renewed, Time};
@@ -24,7 +24,6 @@ pub(super) struct Instant {
 pub(super) struct Stamping {
     /// When it came to its entry.
     came: Instant,
-    rules: Rules,
     /// `None` for an object.
     occasion: Option<Occasion>,
     stamped: Option<Stamped>,
@@ -49,7 +48,6 @@ impl Stamping {
         context: Option<&Context>,
         came: Instant,
         lifetime: Option<Duration>,
-        rules: Rules,
     ) -> Self {
         let mut ends_first = Row::default();
         if let Some(context) = context {
@@ -61,7 +59,6 @@ impl Stamping {
         }
         Self {
             came,
-            rules,
             cleared: context.map_or_else(Row::default, |it| expiry::cleared(plan, it)),
             occasion: Some(Occasion {
                 ends_first,
@@ -151,9 +148,7 @@ impl Stamping {
             false => Timestamp(u64::MAX),
         };
         let mut delta = expiry::delta(plan, context, latest, allocation);
-        if self.rules == Rules::Signs {
-            delta = expiry::with_signs(delta, context);
-        }
+        delta = expiry::with_signs(delta, context);
         if let Some(renewal) = self.renewal() {
             delta = delta.merge(&renewal.ending());
         }
@@ -166,7 +161,7 @@ impl Stamping {
     /// What the write has yet to save, if most owners may have missed it.
     pub fn flags(&self, delta: &Row, context: Option<&Context>, allocation: &Allocation) -> Row {
         let has_sent_them = self.is_reviewed || self.early_flags.is_some();
-        match self.rules == Rules::Signs && self.occasion.is_some() && !has_sent_them {
+        match self.occasion.is_some() && !has_sent_them {
             true => expiry::flags(delta, context, allocation),
             false => Row::default(),
         }
@@ -228,7 +223,6 @@ impl Stamping {
             clock: findings.clock,
             began: Timestamp(findings.clock.0.saturating_sub(age.as_millis() as u64)),
             at_entry: now.time,
-            rules: self.rules,
         };
         let mut correction = review.correction();
         correction.ended = correction.ended.merge(flags);

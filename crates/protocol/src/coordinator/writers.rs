@@ -122,8 +122,7 @@ impl Writer {
         plan.is_for_an_object = key.space() != Space::Cart;
         let mut stamping = Stamping::default();
         if key.space() == Space::Cart {
-            let rules = local.settings.level.rules_of_expiry();
-            stamping = Stamping::of(&mut plan, context.as_ref(), instant(local), lifetime, rules);
+            stamping = Stamping::of(&mut plan, context.as_ref(), instant(local), lifetime);
             stamping.request = request;
             stamping.stamp_graft(&plan, empties);
         }

@@ -308,9 +308,7 @@ impl Merge {
                         && !attempt.is_degraded
                         && moment.clocks.is_some()
                     {
-                        let rules = door.level().rules_of_expiry();
-                        clearing =
-                            clearing.merge(&cartwheel_expiry::after_a_login(&after, now, rules));
+                        clearing = clearing.merge(&cartwheel_expiry::after_a_login(&after, now));
                     }
                     return Ok(Move {
                         empties,

@@ -29,7 +29,6 @@ pub(crate) struct Findings<'a> {
     pub agreed_before: Timestamp,
     /// The read has seen every saved renewal of a deadline before this. Only a sweep's can say so of any time.
     pub horizon: Timestamp,
-    pub saves_epitaphs: bool,
     /// The change feed may have a reader.
     pub is_followed: bool,
 }
@@ -174,7 +173,7 @@ fn sweep(findings: &Findings) -> Option<Ending> {
         {
             return Some(Ending::lapsing(row, &timeline, lapse));
         }
-        if let Some(epitaph) = epitaph.filter(|_| findings.saves_epitaphs) {
+        if let Some(epitaph) = epitaph {
             destruction = destruction.merge(&epitaph.saving());
         }
         return Some(Ending {

@@ -7,7 +7,7 @@ use cartwheel_ring::{Key, NodeId, Phase};
 
 use super::Node;
 use crate::membership::ping;
-use crate::{Fate, FeedLog, Level, Ports, Time};
+use crate::{Fate, FeedLog, Ports, Time};
 
 impl Node {
     /// Pings a member, unless it owes an answer already.
@@ -50,7 +50,6 @@ impl Node {
         let all = self.layout().all_partitions();
         let mut states = all.map(|it| self.local.partitions.of(it));
         self.local.store.feed.has_moved_in = states.all(|it| !it.is_owner || it.has_moved_in());
-        self.local.store.feed.is_at_v12 = self.local.settings.level >= Level::V12;
         self.local.store.feed.retention = self.local.settings.erase_within / 8;
         self.feed()
     }

@@ -66,7 +66,6 @@ pub struct FeedLog {
     pub(crate) clock: Timestamp,
     /// The rows that a new owner copies are no news.
     pub(crate) has_moved_in: bool,
-    pub(crate) is_at_v12: bool,
     /// How long a change is kept.
     pub(crate) retention: Duration,
     /// This node is leaving, and another has the changes before this place.
@@ -86,7 +85,7 @@ impl FeedLog {
     /// Whether changes would be lost if this node left now.
     pub fn awaits_an_heir(&self) -> bool {
         let has_more = |it: FeedExtent| self.bequeathed_until < it.end || !self.filling.is_empty();
-        self.is_at_v12 && self.written.is_some_and(has_more)
+        self.written.is_some_and(has_more)
     }
 
     /// Begins or ends keeping changes in memory. Recording then begins with those.
@@ -102,12 +101,7 @@ impl FeedLog {
     }
 
     fn note(&mut self, key: &Key, fate: Fate) {
-        let fate = match if key.has_name() { fate } else { Fate::Unlisted } {
-            Fate::Ended(_) if !self.is_at_v12 => Fate::Emptied,
-            Fate::Expired(last) if !self.is_at_v12 => Fate::Expired(fate::without_epitaph(last)),
-            Fate::Unlisted if !self.is_at_v12 => return,
-            fate => fate,
-        };
+        let fate = if key.has_name() { fate } else { Fate::Unlisted };
         let bytes = size_of::<(Key, Fate)>() + key.name().len() + fate.bytes();
         self.filling.push((key.clone(), fate));
         self.held_bytes = self.held_bytes.map(|held| held + bytes);
@@ -265,27 +259,24 @@ impl Store {
             .clock
             .0
             .saturating_sub(self.feed.retention.as_millis() as u64);
-        if self.feed.is_at_v12 {
-            let first = (extent.start / STRETCH).saturating_sub(1);
-            for stretch in first..=extent.end / STRETCH {
-                let from = layout::feed_inherited(if stretch == first { 0 } else { stretch }, 0, 0);
-                (self.staging).drop_range(from, layout::feed_inherited(stretch, since, 1));
-            }
-            let beyond = extent.end / STRETCH + 1;
-            if beyond < since {
-                let [from, until] = [beyond, since].map(|it| layout::old_feed_inherited(it, 0));
-                self.staging.drop_range(from, until);
-            }
-            let remarks = vec![layout::FEED, u8::MAX];
-            (self.staging).drop_range(remarks.into(), vec![layout::FEED + 1].into());
+        let first = (extent.start / STRETCH).saturating_sub(1);
+        for stretch in first..=extent.end / STRETCH {
+            let from = layout::feed_inherited(if stretch == first { 0 } else { stretch }, 0, 0);
+            (self.staging).drop_range(from, layout::feed_inherited(stretch, since, 1));
         }
+        let beyond = extent.end / STRETCH + 1;
+        if beyond < since {
+            let [from, until] = [beyond, since].map(|it| layout::old_feed_inherited(it, 0));
+            self.staging.drop_range(from, until);
+        }
+        let remarks = vec![layout::FEED, u8::MAX];
+        (self.staging).drop_range(remarks.into(), vec![layout::FEED + 1].into());
         self.feed.owes_an_entry = true;
         self.force_batch();
     }
 
     pub fn end_feed(&mut self) {
         self.feed = FeedLog {
-            is_at_v12: self.feed.is_at_v12,
             retention: self.feed.retention,
             ..FeedLog::default()
         };
@@ -345,7 +336,7 @@ mod tests {
     fn a_leavers_changes_count_as_bytes_of_the_list_and_go_with_it_or_by_their_age() {
         let disk = Memory::default();
         let mut store = disk.open();
-        (store.feed.is_at_v12, store.feed.retention) = (true, Duration::from_secs(1));
+        store.feed.retention = Duration::from_secs(1);
         store.feed.clock = Timestamp(5);
         let key = Key::new(Space::Cart, b"ada").unwrap();
         let change = (Timestamp(5), key, Fate::Expired(vec![0; 1 << 20].into()));
@@ -370,7 +361,7 @@ mod tests {
     fn a_leavers_change_that_was_filed_with_no_stretch_is_read_until_it_is_too_old() {
         let (disk, time) = (Memory::default(), Timestamp(1 << 40));
         let mut store = disk.open();
-        (store.feed.is_at_v12, store.feed.retention) = (true, Duration::from_secs(1));
+        store.feed.retention = Duration::from_secs(1);
         let change = (Key::new(Space::Cart, b"ada").unwrap(), Fate::Emptied);
         let name = [&b"b\xfe"[..], &time.0.to_be_bytes(), &7_u64.to_be_bytes()].concat();
         store.staging.set(name.into(), Some(encode(&change)));

@@ -203,7 +203,7 @@ fn renewal(changes: Vec<Change>) -> Write {
 }
 
 fn for_each_race(story: impl Fn(&mut Cluster, [Host; 2], usize)) {
-    for level in [Level::V11, Level::V12] {
+    for level in [Level::V12, Level::V13] {
         for (step, datacenter) in (0..STEPS).flat_map(|step| [(step, 0), (step, 1)]) {
             let (mut cluster, owners) = guest_with_mugs(level);
             begin(&mut cluster, owners[0], renewal(Vec::new()));
@@ -419,7 +419,7 @@ fn a_checkout_that_is_stored_after_a_merge_takes_nothing_from_the_shopper() {
 /// The merge's node hears no answer to one of its requests, and so makes no second round of it.
 fn add_beside_a_login_whose_node_fails(is_renewed_first: bool) {
     let mut emptied = 0;
-    for (level, step) in (0..STEPS).flat_map(|it| [(Level::V11, it), (Level::V12, it)]) {
+    for (level, step) in (0..STEPS).flat_map(|it| [(Level::V12, it), (Level::V13, it)]) {
         let (mut cluster, [a, b, _]) = guest_with_mugs(level);
         let lifetime = Some(seconds(100));
         begin(

@@ -63,7 +63,12 @@ fn outcomes(level: Level, rival: impl Fn(&mut Cluster, Host)) -> Vec<String> {
 
 #[test]
 fn a_merge_with_max_brings_all_or_nothing_to_the_cart_after_an_expiry() {
-    for (level, pause) in [(Level::V11, 2), (Level::V12, 2), (Level::V12, 30)] {
+    for (level, pause) in [
+        (Level::V12, 2),
+        (Level::V12, 30),
+        (Level::V13, 2),
+        (Level::V13, 30),
+    ] {
         assert_eq!(
             outcomes(level, |cluster, _| cluster.run_for(seconds(pause))),
             ["", "5 hat, 5 mug, 1 pen, 111 zip"],

@@ -139,7 +139,7 @@ fn keeps_an_add_after_a_checkout(
     checkout: fn(OperationId) -> Write,
     is_noticed: bool,
 ) {
-    for level in [Level::V11, Level::V12] {
+    for level in [Level::V12, Level::V13] {
         keeps_it_at(level, lifetime, side, checkout, is_noticed);
     }
 }
@@ -192,7 +192,7 @@ fn a_first_deadline_that_is_given_in_a_cut_takes_later_writes_if_nobody_checks_o
 /// The cart is never empty, and the hat's home can see that.
 #[test]
 fn a_renewal_that_outlived_a_clear_with_a_line_takes_what_is_added_beside_that() {
-    [Level::V11, Level::V12]
+    [Level::V12, Level::V13]
         .into_iter()
         .for_each(add_beside_a_line_that_outlived_a_clear);
 }
@@ -217,7 +217,7 @@ fn add_beside_a_line_that_outlived_a_clear(level: Level) {
 /// Neither of the add's two nodes has the deadline.
 #[test]
 fn an_add_through_an_owner_that_missed_a_checkout_takes_no_deadline_that_only_the_third_has() {
-    [Level::V11, Level::V12]
+    [Level::V12, Level::V13]
         .into_iter()
         .for_each(add_through_an_owner_that_missed_a_checkout);
 }
@@ -344,28 +344,6 @@ fn a_removal_after_a_renewal_that_a_clear_missed_brings_no_line_back() {
     cluster.save(a, &key, remove(read, "pen"));
     let shown = cluster.shows(a, &key);
     assert_eq!(shown, "nothing", "the hat has outlived its cart");
-}
-
-/// Release 0.2.0 would take a sign for the shadow of an emptying.
-#[test]
-fn no_sign_is_saved_until_the_upgrade_is_finished() {
-    for level in [Level::V11, Level::V12] {
-        let key = cart("k");
-        let (mut cluster, [large, small]) = mug_and_a_cut_at(level, &key, Some(60));
-        renew(&mut cluster, small, &key, 600);
-        renew(&mut cluster, large, &key, 5);
-        let read = cluster.read(small, &key);
-        cluster.save(small, &key, clear(read));
-        heal(&mut cluster);
-        let row = cluster.stored(large, &key);
-        for sign in [Sign::Flag, Sign::Drop] {
-            assert_eq!(
-                sign.all_in(&row).is_empty(),
-                level == Level::V11,
-                "{sign:?} at {level:?}"
-            );
-        }
-    }
 }
 
 #[test]

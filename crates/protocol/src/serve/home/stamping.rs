@@ -6,7 +6,7 @@ use std::time::Duration;
 use cartwheel_causal::{Allocation, Row, STRING_FIELD, Stamp, Timestamp, is_item, makes_a_key};
 use cartwheel_ring::Key;
 
-use crate::expiry::{self, Estimate, Renewal, Rules};
+use crate::expiry::{self, Estimate, Renewal};
 use crate::serve::{Stamped, Standing, Turn, Wanted};
 
 /// Stamps the writes to one cart that are numbered together.
@@ -19,8 +19,6 @@ pub(super) struct Stamper<'a> {
     may_lack_the_cart: bool,
     /// A read would ask a node that the write will not reach.
     may_miss_a_write: bool,
-    misses_an_owner: bool,
-    rules: Rules,
     /// That of a write which ends nothing first.
     usual: OnceCell<Stamp>,
 }
@@ -44,8 +42,6 @@ impl<'a> Stamper<'a> {
             may_miss_a_write: turn.settings.w <= owners.len() / 2
                 || !turn.peers.knows_holders(partition)
                 || (holders.iter()).any(|it| turn.peers.link(it.node) != Standing::Silent),
-            misses_an_owner: (owners.iter()).any(|it| turn.peers.link(*it) == Standing::Silent),
-            rules: turn.settings.level.rules_of_expiry(),
             usual: OnceCell::new(),
         }
     }
@@ -101,13 +97,6 @@ impl<'a> Stamper<'a> {
             return None;
         }
         let makes_a_line = write.needs.iter().any(|it| makes_a_key(&it.field));
-        Renewal::of(
-            self.copy,
-            stamp,
-            lifetime,
-            makes_a_line,
-            self.misses_an_owner,
-            self.rules,
-        )
+        Renewal::of(self.copy, stamp, lifetime, makes_a_line)
     }
 }

@@ -364,7 +364,6 @@ impl Reading {
             agreed_before: self.agreed_before,
             clocks: found.moment.clocks,
             horizon: self.horizon().unwrap_or_default(),
-            saves_epitaphs: turn.store.feed.is_at_v12,
             is_followed: turn.store.feed.wants(false),
         })
     }

@@ -18,7 +18,7 @@ use crate::expiry::{shown_expiries, unexpired};
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
     Written,
-    /// Stands for [`Self::Ended`] below [`Level::V12`](crate::Level::V12), which the last three need.
+    /// What release 0.2.0 listed for [`Self::Ended`].
     Emptied,
     /// With the encoded row that has its last lines, and its epitaph.
     Expired(Bytes),
@@ -71,7 +71,7 @@ impl Fate {
         Some((whole?.and_then(|row| Self::expired(row, epitaph))).unwrap_or(Self::Unlisted))
     }
 
-    /// Below [`Level::V12`](crate::Level::V12) a sweep does not say whether it has destroyed a line.
+    /// A sweep of release 0.2.0 did not say whether it had destroyed a line.
     fn of_an_old_sweep(old: &Row, new: &Row, deadlines: &Row) -> Option<Self> {
         if !deadlines.without(old).is_empty() {
             Some(Self::Unlisted)
@@ -144,14 +144,6 @@ impl End {
             _ => later,
         })
     }
-}
-
-/// Release 0.2.0 cannot decode one.
-pub(super) fn without_epitaph(encoded: Bytes) -> Bytes {
-    Row::decode(&encoded).map_or(encoded, |row| {
-        let epitaph = Epitaph::saved_in(&row).unwrap_or_default().saving();
-        row.before(&epitaph).stamped_as_in(&row).encode().into()
-    })
 }
 
 fn shows_a_line(row: &Row) -> bool {

@@ -72,7 +72,6 @@ pub fn ending(owner: &mut Owner, copies: &[Row], now: u64, evidence: Evidence) -
         own_clock: timestamp,
         agreed_before: timestamp,
         horizon: timestamp,
-        saves_epitaphs: true,
         is_followed: true,
     }) else {
         return None;
@@ -129,7 +128,7 @@ impl Owner {
     pub fn new() -> Self {
         let disk = Memory::default();
         let mut store = disk.open();
-        (store.feed.is_at_v12, store.feed.has_moved_in) = (true, true);
+        store.feed.has_moved_in = true;
         store.keep_feed_from(0, Timestamp(1));
         disk.sync(&mut store, 1);
         Self {
@@ -314,9 +313,7 @@ fn an_expiry_is_told_although_its_sweep_saved_no_epitaph() {
 
 fn expired_before_an_upgrade() -> Owner {
     let (mut owner, now) = (Owner::of_a_mug(), Timestamp(20));
-    owner.store.feed.is_at_v12 = false;
     owner.gets(|it| Timeline::as_of(it, now).destruction(now).unwrap());
-    owner.store.feed.is_at_v12 = true;
     owner
 }
 
@@ -358,15 +355,11 @@ fn an_expiry_from_before_an_upgrade_stays_one_if_its_empty_key_is_merged_from() 
 }
 
 #[test]
-fn an_expiry_that_is_listed_before_an_upgrade_suits_old_nodes_and_is_told_after_it() {
+fn an_expiry_that_was_listed_with_no_epitaph_is_told_after_a_sweep_that_saves_one() {
     let mut owner = Owner::of_a_mug();
-    owner.store.feed.is_at_v12 = false;
+    let listed = [Fate::Expired(owner.row.encode().into())];
     owner.gets(|it| lapse(it, 11)).gets(|it| sweep(it, 20));
-    let Some(Fate::Expired(last)) = owner.list().pop() else {
-        panic!("no expiry is listed");
-    };
-    assert_eq!(Epitaph::saved_in(&Row::decode(&last).unwrap()), None);
-    assert_eq!(owner.tells(), ["mug expired"]);
+    assert_eq!(last_word(&listed, &owner.row).unwrap(), "mug expired");
 }
 
 mod known_issues {
@@ -377,7 +370,6 @@ mod known_issues {
     #[should_panic = "the old expiry comes last"]
     fn an_owner_that_missed_a_second_cart_tells_no_old_expiry_last_before_an_upgrade_is_finished() {
         let (mut owner, now) = (expired_before_an_upgrade(), Timestamp(40));
-        owner.store.feed.is_at_v12 = false;
         let second = expire(&put(&owner.row, 21, "pen"), 22, 30);
         owner.gets(|_| second.merge(&Timeline::as_of(&second, now).destruction(now).unwrap()));
         assert!(
