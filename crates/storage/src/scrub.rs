@@ -1,6 +1,6 @@
 //! Finds damage in data that nobody reads, while the other replicas still have it.
 //!
-//! It reads the table files themselves. A scan would be answered from RocksDB's cache, and would
+//! It reads the table files from the device, past the page cache. A scan would be answered from RocksDB's cache, and would
 //! skip blocks that newer ones hide. Indexes and filters are left to be checked as they are used:
 //! they hold nothing that a salvage needs.
 
@@ -93,7 +93,7 @@ impl Unchecked {
         let (start, mut window) = (self.from, budget_bytes.max(2 * PAGE));
         while self.from == start && start < end {
             let until = end.min(start.saturating_add(window));
-            let bytes = sectors::read_range(&self.path, start..until)?;
+            let bytes = sectors::read_from_device(&self.path, start..until)?;
             while let Some(block) = Block::at(&bytes[self.from - start..]) {
                 self.from += block.bytes;
             }

@@ -8,10 +8,10 @@ use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, OFlags, fadvise};
 use rustix::io::Errno;
 
 use crate::files::PAGE;
@@ -46,6 +46,7 @@ impl BadSectors {
     fn search(paths: &[PathBuf]) -> io::Result<(Self, usize)> {
         let (mut bad, mut pages) = (BTreeSet::new(), 0);
         for path in paths {
+            drop_from_cache(path)?;
             let file = File::open(path)?;
             let size = file.metadata()?.len() as usize;
             pages += size.div_ceil(PAGE);
@@ -70,24 +71,63 @@ impl BadSectors {
 
     /// Asks the device itself, since wrong bytes would stay in the page cache.
     pub fn read(&self, path: &Path) -> io::Result<Vec<u8>> {
-        _ = fadvise(File::open(path)?, 0, None, Advice::DontNeed);
+        drop_from_cache(path)?;
         self.read_range(path, 0..fs::metadata(path)?.len() as usize)
     }
 
     /// Returns less than was asked for only if the file ends.
     pub fn read_range(&self, path: &Path, range: Range<usize>) -> io::Result<Vec<u8>> {
-        let is_bad = |page| self.0.contains(&place(path, page));
         let file = File::open(path)?;
-        read_pages(|bytes, at| file.read_at(bytes, at), range, is_bad)?.map_err(|offset| {
+        self.read_with(|bytes, at| file.read_at(bytes, at), path, range)
+    }
+
+    fn read_with(
+        &self,
+        read_at: impl FnMut(&mut [u8], u64) -> io::Result<usize>,
+        path: &Path,
+        range: Range<usize>,
+    ) -> io::Result<Vec<u8>> {
+        let is_bad = |page| self.0.contains(&place(path, page));
+        read_pages(read_at, range, is_bad)?.map_err(|offset| {
             let path = path.into();
             io::Error::other(Unreadable { path, offset })
         })
     }
 }
 
-/// Reads with no page given up.
-pub fn read_range(path: &Path, range: Range<usize>) -> io::Result<Vec<u8>> {
-    BadSectors::default().read_range(path, range)
+/// Reads what the device holds, with no page given up. The page cache may have a sound copy of a page that has gone bad there.
+pub fn read_from_device(path: &Path, range: Range<usize>) -> io::Result<Vec<u8>> {
+    let none = BadSectors::default();
+    let mut direct = File::options();
+    direct.read(true).custom_flags(OFlags::DIRECT.bits() as i32);
+    let read = (direct.open(path))
+        .and_then(|file| none.read_with(|it, at| read_aligned(&file, it, at), path, range.clone()));
+    match read {
+        // The file system cannot bypass the cache. That may keep a run of pages of which only a part is dropped, so all go.
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => {
+            drop_from_cache(path)?;
+            none.read_range(path, range)
+        }
+        read => read,
+    }
+}
+
+/// A read that bypasses the cache must be of whole pages, into memory that begins with a page.
+fn read_aligned(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<usize> {
+    let skipped = offset as usize % PAGE;
+    let length = (skipped + bytes.len()).next_multiple_of(PAGE);
+    let mut memory = vec![0; length + PAGE];
+    let start = memory.as_ptr().align_offset(PAGE);
+    let pages = &mut memory[start..start + length];
+    let read = file.read_at(pages, offset - skipped as u64)?;
+    let count = read.saturating_sub(skipped).min(bytes.len());
+    bytes[..count].copy_from_slice(&pages[skipped..skipped + count]);
+    Ok(count)
+}
+
+fn drop_from_cache(path: &Path) -> io::Result<()> {
+    _ = fadvise(File::open(path)?, 0, None, Advice::DontNeed);
+    Ok(())
 }
 
 fn place(path: &Path, page: usize) -> (OsString, usize) {

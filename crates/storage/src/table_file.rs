@@ -94,7 +94,7 @@ impl<'a> Block<'a> {
 
 /// Where the data blocks of a file of `size` bytes end. `None` if the blocks that say so are bad.
 pub fn data_end(path: &Path, size: usize) -> io::Result<Option<usize>> {
-    find_data_end(size, |place| sectors::read_range(path, place))
+    find_data_end(size, |place| sectors::read_from_device(path, place))
 }
 
 /// The same for a file that has been read.

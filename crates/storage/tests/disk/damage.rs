@@ -133,6 +133,29 @@ fn the_scrub_finds_what_the_cache_hides() {
     }
 }
 
+/// Damage on the device does not show in pages that were cached before it.
+#[test]
+fn the_scrub_reads_the_device_and_not_the_page_cache() {
+    let from_the_device = || {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+        let bytes = counts
+            .lines()
+            .find_map(|it| it.strip_prefix("read_bytes: "));
+        bytes.unwrap().parse::<u64>().unwrap()
+    };
+    let mut node = Node::new();
+    let table = node.table_of(rows(0..20_000, 0));
+    // The usual place for temporary files may be in memory.
+    let on_a_device = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    fs::remove_dir(&on_a_device).unwrap();
+    node.open().backup(&on_a_device).unwrap();
+    let storage = open(on_a_device.path());
+    assert_eq!(everything(&storage).unwrap(), node.expected);
+    let before = from_the_device();
+    while !storage.scrub(256 << 10).unwrap().finished_pass {}
+    assert!(from_the_device() - before > size(&table) * 9 / 10);
+}
+
 #[test]
 fn a_table_cut_short_keeps_its_whole_blocks() {
     let mut node = Node::new();
