@@ -235,6 +235,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An import took its own pause for quiet in Redis](bug-import-takes-a-pause-for-quiet.md) (fixed): quiet counts only up to when it last asked.
 - [An import deleted a key because of a change in another Redis database](bug-import-follows-another-database.md) (fixed): it deletes only keys that it has seen in its own.
 - [A full cart could be exported and not imported](bug-full-cart-cannot-be-imported.md) (fixed): its quantities are now added if they do not fit as values.
+- [An import made its Redis evict keys](bug-import-evicts-its-source.md) (fixed): it now measures a key before it reads it, and fails if Redis evicts.
+- [The scrub checked the page cache](bug-scrub-reads-the-cache.md) (fixed): it now reads the device.
 - [An import forgot the carts that it could not copy](bug-import-forgets-a-refusal.md) (fixed): a refusal that came just before "Ready to switch" was wiped.
 - [An import dropped live sessions on the word of its own clock](bug-import-believes-its-clock.md) (fixed): deadlines are now judged by the cluster's clocks.
 - [A backup lost the lines of guests who logged in meanwhile](bug-backup-loses-a-merge.md) (fixed, for the nodes that it reaches): merges wait until every copy is made.

@@ -13,6 +13,7 @@ mod feed;
 mod full_carts;
 mod http;
 mod http_meanings;
+mod import_memory;
 mod jobs;
 mod joins_versus_redis;
 mod known_issues;

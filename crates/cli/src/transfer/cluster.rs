@@ -11,6 +11,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use cartwheel_admin_client::Refused;
 use cartwheel_api::http::check_value;
+use cartwheel_protocol::HIGHEST_MAX_CART_BYTES;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -152,6 +153,11 @@ impl Cluster {
             self.wait_until_settled(settling::Writes::All)?;
         }
         Ok(doubtful)
+    }
+
+    /// No cart can be written that is larger.
+    pub fn max_cart_bytes(&self) -> usize {
+        self.max_cart_bytes.unwrap_or(HIGHEST_MAX_CART_BYTES)
     }
 
     pub fn clock(&self) -> Result<Clock> {

@@ -21,13 +21,12 @@ use super::Gauge;
 use super::cluster::{BATCH_KEYS, Cluster, Outcome, Space};
 use super::import::{Examples, Pass, Report, copy_and_verify};
 use super::record::{Blob, Name, Record};
-use super::redis_source::{Held, Redis};
+use super::redis_keys::Held;
+use super::redis_source::{Redis, ensure_few_wait};
 use crate::settling::Writes;
 use crate::text::{count, duration, warn};
 
-/// With more changed keys than this waiting, the import cannot keep up, and stops.
-const MAX_WAITING_KEYS: usize = 5_000_000;
-/// It also stops if Cartwheel cannot hold more keys than this.
+/// The import stops if Cartwheel cannot hold more keys than this.
 const MAX_REJECTED_KEYS: usize = 1_000_000;
 /// Or if it has to remember more keys than this, which take under 4 GB.
 const MAX_SEEN_KEYS: usize = 200_000_000;
@@ -83,7 +82,7 @@ struct SeenKeys {
 }
 
 pub fn import(cluster: &Cluster, url: &str, options: &RedisOptions) -> Result<Report> {
-    let mut redis = Redis::connect(url)?;
+    let mut redis = Redis::connect(url, cluster.max_cart_bytes())?;
     if options.follow {
         redis.watch(&options.prefix)?;
     }
@@ -139,6 +138,7 @@ impl Mirror<'_> {
             }
         }
         self.redis.ensure_primary()?;
+        self.redis.ensure_nothing_evicted()?;
         Ok(Report {
             changes_followed: self.changes_followed,
             rejected: self.rejected_examples(),
@@ -328,11 +328,7 @@ impl Mirror<'_> {
         if self.options.follow {
             self.waiting.extend(self.redis.changed_keys()?);
         }
-        ensure!(
-            self.waiting.len() <= MAX_WAITING_KEYS,
-            "Redis changes too fast to follow; raise --parallel"
-        );
-        Ok(())
+        ensure_few_wait(&self.waiting)
     }
 
     /// Copies every key that is waiting. Those that had to be written wait once more, so that they are read back.
@@ -370,7 +366,7 @@ impl Mirror<'_> {
                     });
                     copied.push(key);
                 }
-                Held::Unsupported(reason) => outcomes.push((key, Outcome::Rejected(reason.into()))),
+                Held::Unsupported(reason) => outcomes.push((key, Outcome::Rejected(reason))),
                 Held::Elsewhere => bail!(
                     "{} has gone to another Redis server, by a failover or a move of its slot; import from every \
                      primary once the Redis Cluster is at rest",

@@ -14,6 +14,8 @@ mod import;
 mod record;
 mod record_file;
 mod redis_connection;
+mod redis_keys;
+mod redis_memory;
 mod redis_source;
 mod replacement;
 mod revision;

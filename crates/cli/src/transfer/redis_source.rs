@@ -4,47 +4,75 @@
 //! that is written, deleted, expired or evicted. Unlike replication or keyspace notifications, it needs no change to the
 //! server's settings. It does not tell of `SWAPDB`, or that the server has become a replica, so those are asked about.
 
-use std::collections::HashMap;
-use std::sync::mpsc;
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Mutex, mpsc};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use redis::{
-    Client, ConnectionLike, IntoConnectionInfo, ProtocolVersion, PushInfo, PushKind, Value,
-};
+use redis::{Client, IntoConnectionInfo, ProtocolVersion, PushInfo, PushKind, Value};
 
 use super::cluster::BATCH_KEYS;
-use super::record::{Blob, Contents, Score};
+use super::record::Blob;
 use super::redis_connection::{TIMEOUT, TimedConnection};
+use super::redis_keys::{self, Held, Terms, bytes_in, millis_in};
+use super::redis_memory::Memory;
+
+/// With more changed keys than this waiting, the import cannot keep up, and stops.
+const MAX_WAITING_KEYS: usize = 5_000_000;
+/// Nothing tells how long the next names in a listing are. They are taken to be this long, until a longer one turns up.
+const NAME_BYTES: usize = 1024;
 
 /// A connection to one Redis server.
 pub struct Redis {
     connection: TimedConnection,
-    /// The server's messages about changed keys, as the connection has read them.
-    pushes: mpsc::Receiver<PushInfo>,
-    /// Whether its hashes' fields can have deadlines, as from Redis 7.4.
-    has_field_deadlines: bool,
+    changes: Arc<Mutex<Changes>>,
+    memory: Memory,
+    terms: Terms,
     /// How often it had swapped databases, when last asked.
     swaps: u64,
+    longest_name: usize,
 }
 
-/// What Redis holds under a key.
-pub enum Held {
-    /// Empty if the key does not exist.
-    Contents(Contents),
-    /// Something that Cartwheel cannot hold, and why.
-    Unsupported(&'static str),
-    /// The server is part of a Redis Cluster, and the key is another server's.
-    Elsewhere,
+/// What the server has said of changed keys, and nobody has asked for yet.
+struct Changes {
+    /// Its messages, as the connection has read them.
+    pushes: mpsc::Receiver<PushInfo>,
+    /// Or why they cannot be known.
+    keys: Result<HashSet<Blob>>,
 }
 
-impl Held {
-    pub fn is_absent(&self) -> bool {
-        matches!(self, Self::Contents(contents) if contents.is_empty())
+impl Changes {
+    fn take_pushes(&mut self) {
+        for push in self.pushes.try_iter() {
+            if let Ok(keys) = &mut self.keys
+                && let Err(error) = note_push(push, keys)
+            {
+                self.keys = Err(error);
+            }
+        }
     }
 }
 
+fn note_push(PushInfo { kind, mut data }: PushInfo, keys: &mut HashSet<Blob>) -> Result<()> {
+    match (kind, data.pop()) {
+        (PushKind::Invalidate, Some(Value::Array(changed))) => {
+            (changed.iter()).try_for_each(|key| bytes_in(key).map(|key| _ = keys.insert(key)))?;
+        }
+        (PushKind::Invalidate, _) => bail!("Redis was flushed, so the import has stopped"),
+        (kind, _) => bail!("Redis sent {kind:?}, so changes may have been missed"),
+    }
+    ensure_few_wait(keys)
+}
+
+pub fn ensure_few_wait(keys: &HashSet<Blob>) -> Result<()> {
+    ensure!(
+        keys.len() <= MAX_WAITING_KEYS,
+        "Redis changes too fast to follow; raise --parallel"
+    );
+    Ok(())
+}
+
 impl Redis {
-    pub fn connect(url: &str) -> Result<Self> {
+    pub fn connect(url: &str, max_cart_bytes: usize) -> Result<Self> {
         let info = url
             .into_connection_info()
             .context("the URL is not one of Redis's")?;
@@ -58,16 +86,26 @@ impl Redis {
             })?;
         let (sender, pushes) = mpsc::channel();
         connection.set_push_sender(sender);
-        let mut connection = TimedConnection::new(connection);
+        let keys = Ok(HashSet::new());
+        let changes = Arc::new(Mutex::new(Changes { pushes, keys }));
+        let unasked = changes.clone();
+        let mut connection =
+            TimedConnection::new(connection, move || unasked.lock().unwrap().take_pushes());
+        let memory = Memory::of(&mut connection)?;
         let probe = redis::cmd("HPTTL")
             .arg(&["cartwheel", "FIELDS", "1", "field"])
             .exec(&mut connection);
         let is_unknown = probe.is_err_and(|error| error.to_string().contains("unknown command"));
         let mut redis = Self {
             connection,
-            pushes,
-            has_field_deadlines: !is_unknown,
+            changes,
+            memory,
+            terms: Terms {
+                max_cart_bytes,
+                has_field_deadlines: !is_unknown,
+            },
             swaps: 0,
+            longest_name: NAME_BYTES,
         };
         redis.ensure_primary()?;
         Ok(redis)
@@ -97,91 +135,39 @@ impl Redis {
         Ok(redis::cmd("DBSIZE").query(&mut self.connection)?)
     }
 
-    /// One page of keys, and the cursor of the next, which is 0 after the last.
-    pub fn scan(&mut self, cursor: u64) -> Result<(u64, Vec<Blob>)> {
-        let mut scan = redis::cmd("SCAN");
-        let (next, keys): (u64, Vec<Vec<u8>>) = scan
-            .arg(cursor)
-            .arg("COUNT")
-            .arg(BATCH_KEYS)
-            .query(&mut self.connection)?;
-        Ok((next, keys.into_iter().map(Blob).collect()))
+    /// Fails if Redis has evicted a key since the import began.
+    pub fn ensure_nothing_evicted(&mut self) -> Result<()> {
+        self.memory.check(&mut self.connection)
     }
 
-    /// Reads each key in a transaction of its own, as every type, since its type may change at any time.
+    /// A batch of keys, and the cursor of the next, which is 0 after the last.
+    pub fn scan(&mut self, mut cursor: u64) -> Result<(u64, Vec<Blob>)> {
+        self.ensure_nothing_evicted()?;
+        let (mut keys, mut asked_for) = (Vec::new(), 0);
+        loop {
+            let count = (self.memory.round_bytes() / self.longest_name).max(1);
+            self.memory.ensure_room_for(count * self.longest_name)?;
+            let mut scan = redis::cmd("SCAN");
+            let names: Vec<Vec<u8>>;
+            (cursor, names) =
+                (scan.arg(cursor).arg("COUNT").arg(count)).query(&mut self.connection)?;
+            self.longest_name = (names.iter().map(Vec::len)).fold(self.longest_name, usize::max);
+            keys.extend(names.into_iter().map(Blob));
+            asked_for += count;
+            if cursor == 0 || asked_for >= BATCH_KEYS {
+                return Ok((cursor, keys));
+            }
+        }
+    }
+
+    /// A key that is absent has not been evicted, or this would fail.
     pub fn read(&mut self, keys: &[Blob]) -> Result<Vec<Held>> {
-        const COMMANDS_FOR_A_KEY: usize = 9;
-        let mut pipeline = redis::pipe();
-        for Blob(key) in keys {
-            pipeline
-                .cmd("MULTI")
-                .cmd("HGETALL")
-                .arg(key)
-                .cmd("GET")
-                .arg(key);
-            pipeline
-                .smembers(key)
-                .zrange_withscores(key, 0, -1)
-                .lrange(key, 0, -1);
-            pipeline.cmd("PTTL").arg(key).cmd("TIME").cmd("EXEC");
-        }
-        if keys.is_empty() {
-            return Ok(Vec::new());
-        }
-        let replies = self.connection.req_packed_commands(
-            &pipeline.get_packed_pipeline(),
-            0,
-            pipeline.len(),
-        )?;
-        let replies = replies.chunks(COMMANDS_FOR_A_KEY);
-        let mut held = replies.map(held_in).collect::<Result<Vec<_>>>()?;
-        if self.has_field_deadlines {
-            self.refuse_field_deadlines(keys, &mut held)?;
-        }
+        self.ensure_nothing_evicted()?;
+        let held = redis_keys::read(keys, self.terms, |questions| {
+            self.memory.ask_in_rounds(&mut self.connection, questions)
+        })?;
+        self.ensure_nothing_evicted()?;
         Ok(held)
-    }
-
-    /// Cartwheel has deadlines only for whole keys, and would keep such a field for good.
-    fn refuse_field_deadlines(&mut self, keys: &[Blob], held: &mut [Held]) -> Result<()> {
-        let (mut pipeline, mut hashes) = (redis::pipe(), Vec::new());
-        for (Blob(key), held) in keys.iter().zip(held) {
-            if let Held::Contents(Contents { fields, .. }) = held
-                && !fields.is_empty()
-            {
-                pipeline
-                    .cmd("HPTTL")
-                    .arg(key)
-                    .arg("FIELDS")
-                    .arg(fields.len())
-                    .arg(Vec::from_iter(fields.keys().map(|field| &field.0)));
-                hashes.push(held);
-            }
-        }
-        if hashes.is_empty() {
-            return Ok(());
-        }
-        let replies = self.connection.req_packed_commands(
-            &pipeline.get_packed_pipeline(),
-            0,
-            pipeline.len(),
-        )?;
-        for (held, reply) in hashes.into_iter().zip(replies) {
-            match reply {
-                Value::Array(lifetimes)
-                    if lifetimes.iter().any(|it| matches!(it, Value::Int(0..))) =>
-                {
-                    *held = Held::Unsupported(
-                        "some of its fields have deadlines of their own; drop those with HPERSIST",
-                    );
-                }
-                // With that error the key has changed since it was read, so it will be read again.
-                Value::ServerError(error) if error.code() != "WRONGTYPE" => {
-                    bail!("Redis answered HPTTL with {error}")
-                }
-                _ => {}
-            }
-        }
-        Ok(())
     }
 
     /// Has the server name every key that changes from now on, and begins with one of the prefixes if there are any.
@@ -212,7 +198,7 @@ impl Redis {
     }
 
     /// The keys that have changed since the last call. It includes every change that was made before this call.
-    pub fn changed_keys(&mut self) -> Result<Vec<Blob>> {
+    pub fn changed_keys(&mut self) -> Result<HashSet<Blob>> {
         // Redis broadcasts at the end of a turn of its loop, which may be after it has answered the first of these.
         self.ensure_primary()?;
         let swaps = self.count_swaps()?;
@@ -221,91 +207,8 @@ impl Redis {
             std::mem::replace(&mut self.swaps, swaps) == swaps || swaps == 0,
             "Redis ran SWAPDB, so any key may have changed"
         );
-        let mut keys = Vec::new();
-        for PushInfo { kind, mut data } in self.pushes.try_iter() {
-            match (kind, data.pop()) {
-                (PushKind::Invalidate, Some(Value::Array(changed))) => {
-                    changed
-                        .iter()
-                        .try_for_each(|key| bytes_in(key).map(|key| keys.push(key)))?;
-                }
-                (PushKind::Invalidate, _) => bail!("Redis was flushed, so the import has stopped"),
-                (kind, _) => bail!("Redis sent {kind:?}, so changes may have been missed"),
-            }
-        }
-        Ok(keys)
-    }
-}
-
-/// Interprets the replies to one key's transaction.
-fn held_in(replies: &[Value]) -> Result<Held> {
-    let error = replies.iter().find_map(|reply| {
-        if let Value::ServerError(error) = reply {
-            Some(error)
-        } else {
-            None
-        }
-    });
-    match error {
-        Some(error) if matches!(error.code(), "MOVED" | "ASK") => return Ok(Held::Elsewhere),
-        Some(error) => bail!(
-            "Redis answered {} {}",
-            error.code(),
-            error.details().unwrap_or_default()
-        ),
-        None => {}
-    }
-    let Some(
-        [
-            hash,
-            string,
-            set,
-            sorted_set,
-            list,
-            Value::Int(lifetime),
-            time,
-        ],
-    ) = replies.last().and_then(Value::as_sequence)
-    else {
-        bail!("Redis's answer to a transaction makes no sense");
-    };
-    let mut contents = Contents::default();
-    match [hash, string, set, sorted_set, list] {
-        [Value::Map(entries), ..] => {
-            for (field, value) in entries {
-                contents.fields.insert(bytes_in(field)?, bytes_in(value)?);
-            }
-        }
-        [_, Value::BulkString(string), ..] => contents.string = Some(Blob(string.clone())),
-        [_, _, Value::Set(members), ..] => {
-            contents.set = members.iter().map(bytes_in).collect::<Result<_>>()?
-        }
-        [.., Value::Array(pairs), _] => {
-            for pair in pairs {
-                let Some([member, Value::Double(score)]) = pair.as_sequence() else {
-                    bail!("Redis sent something else where a member and its score were due");
-                };
-                contents.sorted_set.insert(bytes_in(member)?, Score(*score));
-            }
-        }
-        [.., Value::Array(elements)] => {
-            contents.list = elements.iter().map(bytes_in).collect::<Result<_>>()?
-        }
-        _ => return Ok(Held::Unsupported("it is a stream, or of a module's type")),
-    }
-    let now = millis_in(time)?;
-    contents.expires_at = u64::try_from(*lifetime).ok().map(|lifetime| now + lifetime);
-    Ok(Held::Contents(contents))
-}
-
-fn millis_in(time: &Value) -> Result<u64> {
-    let (seconds, micros): (u64, u64) = redis::from_redis_value_ref(time)?;
-    Ok(seconds * 1000 + micros / 1000)
-}
-
-fn bytes_in(value: &Value) -> Result<Blob> {
-    match value {
-        Value::BulkString(bytes) => Ok(Blob(bytes.clone())),
-        _ => bail!("Redis sent something else where a string was due"),
+        let mut changes = self.changes.lock().unwrap();
+        changes.take_pushes();
+        std::mem::replace(&mut changes.keys, Ok(HashSet::new()))
     }
 }
