@@ -393,16 +393,7 @@ impl Local {
         }
         if !news.is_empty() {
             self.follow_datacenters(ring_before.datacenters());
-        }
-        if news.iter().any(|it| it.dc == self.settings.me.dc)
-            && ring_before.datacenters().names() == self.view.datacenters().names()
-            && self.turn().hands_turns_over()
-        {
-            let (rings, all) = (
-                [&ring_before, self.view.ring()],
-                self.settings.layout.all_partitions(),
-            );
-            self.peers.keepers.follow(self.now, self.dc, rings, all);
+            self.turn().follow_ring(&ring_before);
         }
         if !news.is_empty() && self.store.is_open() {
             let lost_votes =

@@ -122,7 +122,7 @@ message_kinds! {
         Body::Serve(Item::Decline(..)) => Decline: "decline",
         Body::Serve(Item::Pass(..)) => Pass: "pass",
         Body::Serve(Item::Quorums(_)) => Quorums: "quorums",
-        Body::Serve(Item::HandOver(..) | Item::AreAddsAnswered(..)) => HandOver: "hand over",
+        Body::Serve(Item::HandOver(..) | Item::AreAddsAnswered(..) | Item::ShowState) => HandOver: "hand over",
         Body::Serve(Item::HandedOver(_) | Item::AddsAnswered(..)) => HandedOver: "handed over",
         Body::Serve(Item::Reply(_, Reply::Again(_) | Reply::NotTheKeeper | Reply::Moved(_) | Reply::Copy(CopyNews::Moved(_)))) => Again: "again",
         Body::Serve(Item::Request(_, Request::Sift { .. }) | Item::Found(..) | Item::Earlier(..)) => Sift: "sift",

@@ -76,11 +76,8 @@ pub(super) fn round_trip(peers: &Peers, owners: &[NodeId], r: usize) -> Duration
 /// know the lines that the edit may end.
 pub(super) fn tell_of_read(local: &mut Local, reading: &Reading) {
     let key = &reading.read.key;
-    for owner in local
-        .view
-        .ring()
-        .owners_in(local.dc, local.partition_of(key))
-    {
+    let partition = local.partition_of(key);
+    for owner in local.turn().turn_givers(partition) {
         let [mut news, live] = reading.found_beyond(owner);
         if live.run_count() > 0
             && let both = news.merge(&live)

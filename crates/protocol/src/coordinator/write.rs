@@ -541,11 +541,8 @@ pub(super) fn pass(local: &mut Local, ticket: Ticket, key: &Key, turn: &InTurn) 
     for offer in &turn.basis.0.untaken {
         offer.decline(&mut local.peers, Outcome::Unknown);
     }
-    let owners = local
-        .view
-        .ring()
-        .owners_in(local.dc, local.partition_of(key));
-    for owner in owners {
+    let partition = local.partition_of(key);
+    for owner in local.turn().turn_givers(partition) {
         local
             .peers
             .send(owner, serve::Item::Pass(key.clone(), Id(turn.job)));

@@ -11,7 +11,7 @@
 //!
 //! Lateness takes a write to the last two only while W nodes are prompt. So an overload takes it to neither.
 //!
-//! A write that takes turns can do so only at the key's **keeper**, its first owner in this data center. So it goes there before
+//! A write that takes turns can do so only at the key's [keeper](super::keepers), normally its owner in this data center. So it goes there before
 //! all these, and stays unless that has been late for [`TURNS_PATIENCE`]. It also waits while turns [pass to another](super::keepers).
 //!
 //! Only the offer that was last asked for is taken, so two runs from one memory snapshot take the same. The delta is then
@@ -144,7 +144,12 @@ impl Errand {
         let mut owners = turn.view.ring().owners_in(turn.dc, self.partition);
         let is_there = |it: &NodeId| turn.peers.standing(*it, Duty::Untimed) != Standing::Silent;
         let is_kept = match self.is_with_keeper {
-            true => has_voted || turn.peers.standing(home, Duty::Storing) <= Standing::Late,
+            // One whose disk has filled up meanwhile has given no later turn.
+            true => {
+                has_voted
+                    || turn.peers.standing(home, Duty::Storing) <= Standing::Late
+                    || turn.peers.keepers.is_passed_over(home)
+            }
             false => has_voted && owners.find(is_there) == Some(home),
         };
         self.saves == 1 && is_kept && !self.has_lost_turn
@@ -169,12 +174,13 @@ impl Errand {
         self.has_lost_turn = true;
     }
 
-    /// A home has done nothing, since it is not the keeper. The write rests while the two compare their rings.
+    /// A home has done nothing, since it is not the keeper. The write rests while the two compare notes.
     pub fn turned_back(&mut self, turn: &mut Turn, home: NodeId, tag: Tag) {
         if !self.is_only_with(home, tag) {
             return self.turned_down(home, tag);
         }
         self.start_anew(turn.peers);
+        turn.doubt_keeper(self.partition);
         self.put_off(turn.now);
         self.put_off = self.put_off.map(|[first, _]| [first, turn.now]);
     }
@@ -548,7 +554,13 @@ impl Errand {
             return None;
         }
         let (peers, is_young) = (&*turn.peers, turn.now - self.began < OWNERS_PATIENCE);
-        let is_hopeful = |&owner: &NodeId| match peers.standing(owner, duty) {
+        // One that it is with may be saving it, whatever the ring says now, and even if its disk has filled up.
+        let present = (self.visits.last().filter(|_| self.is_with_keeper)).map(|it| it.home);
+        let standing = |owner| match present == Some(owner) && peers.keepers.is_passed_over(owner) {
+            true => peers.link(owner),
+            false => peers.standing(owner, duty),
+        };
+        let is_hopeful = |&owner: &NodeId| match standing(owner) {
             _ if peers.is_clogged(owner, bytes) => false,
             Standing::Prompt => true,
             Standing::Silent => false,
@@ -557,10 +569,8 @@ impl Errand {
             // An old write may have waited in a long line, and must not leave it for a moment's lateness.
             _ => is_young || peers.link(owner) != Standing::Prompt,
         };
-        // One that it is with may be saving it, whatever the ring says now.
-        let present = self.visits.last().filter(|_| self.is_with_keeper);
-        let owners = turn.view.ring().owners_in(turn.dc, self.partition);
-        let mut owners = present.map(|it| it.home).into_iter().chain(owners);
+        let owners = turn.turn_givers(self.partition);
+        let mut owners = present.into_iter().chain(owners);
         (owners.find(is_hopeful)).filter(|it| self.has_been_only_to(*it))
     }
 

@@ -32,8 +32,8 @@ const MAX_EPISODES: usize = 64;
 const MAX_UNDER_WAY: usize = 8;
 /// In a large cluster, news that nothing waits for goes to one member in this time.
 const TRICKLE: Duration = millis(500);
-/// A new scope goes to so many at each beat, since all who lack it are followers.
-const TOLD_OF_SCOPE_PER_BEAT: usize = 4;
+/// Pressing news goes to so many at each beat. A new scope is such, since all who lack it are followers.
+const TOLD_PER_BEAT: usize = 4;
 /// The pause after a review of the episodes, for each of their partitions.
 const REST_PER_PARTITION: Duration = Duration::from_micros(25);
 /// A state goes as datagrams unless its copies for all members come to more than this. All that follows one on a stream waits for that.
@@ -64,7 +64,8 @@ pub(crate) struct Holdings {
     /// The members that lack the urgent version, and those that may lack a later one.
     untold: BTreeMap<NodeId, Telling>,
     outdated: Vec<NodeId>,
-    is_scope_new: bool,
+    /// They lack a new scope, or the news that the disk is full or has room again.
+    is_pressing: bool,
     next_trickle: Time,
     reviewed: Time,
 }
@@ -263,9 +264,9 @@ impl Holdings {
     pub fn beat(&mut self, turn: &mut Turn) {
         let is_untold = |node| !self.episodes.is_empty() && self.untold.contains_key(&node);
         turn.peers.hail_for_reads(is_untold);
-        self.is_scope_new &= !self.outdated.is_empty();
-        if self.is_scope_new {
-            self.tell_outdated(turn, TOLD_OF_SCOPE_PER_BEAT);
+        self.is_pressing &= !self.outdated.is_empty();
+        if self.is_pressing {
+            self.tell_outdated(turn, TOLD_PER_BEAT);
         } else if turn.now >= self.next_trickle {
             self.next_trickle = turn.now + TRICKLE;
             self.tell_outdated(turn, 1);
@@ -277,10 +278,25 @@ impl Holdings {
         }
         let run = Some((turn.run, [turn.has_disk(), turn.store.is_full()]));
         let has_moved = self.scope.follow_ring(turn);
-        self.is_scope_new |= has_moved;
+        self.is_pressing |= has_moved;
         if std::mem::replace(&mut self.run, run) != run || has_moved {
             (self.version, self.is_to_hear) = (self.version + 1, Audience::Everybody);
         }
+    }
+
+    /// A keeper whose disk has filled up must give no further turn, and all entries must soon know where to go instead.
+    /// Says whether that has just happened.
+    pub fn follow_room(&mut self, turn: &mut Turn) -> bool {
+        if let Some((_, [_, is_full])) = &mut self.run
+            && *is_full != turn.store.is_full()
+        {
+            *is_full = !*is_full;
+            (self.version, self.is_to_hear) = (self.version + 1, Audience::Everybody);
+            self.is_pressing = true;
+            self.publish(turn);
+            return turn.store.is_full();
+        }
+        false
     }
 
     fn review_episodes(&mut self, turn: &mut Turn) {

@@ -94,6 +94,8 @@ pub(crate) enum Item {
     /// "I am handing over, and had your last add at this time. Say if you have answered them all."
     AreAddsAnswered(Partition, Time),
     AddsAnswered(Partition, Time),
+    /// "Send me your [`State`], if I lack it."
+    ShowState,
 }
 
 /// The sender gives no more turns in a partition, and the writes that it gave any are saved.

@@ -1,8 +1,11 @@
-//! How turns pass from one [keeper](super::errand) to the next, as members join and leave.
+//! Which owner gives a key's turns, and how they pass from one to the next.
 //!
-//! Nodes hear of a new ring at different moments. Four rules keep two keepers from giving turns at once:
+//! A key's **keeper** for a data center is its first owner there that has room on its disk. If there is none, as in a data center
+//! that has no partitions yet, it is the first such owner elsewhere.
 //!
-//! 1. A write says that it takes its home for the keeper. A home that does not think so turns it back, and the two compare rings.
+//! Nodes hear of a new ring, or of a full disk, at different moments. Four rules keep two keepers from giving turns at once:
+//!
+//! 1. A write says that it takes its home for the keeper. A home that does not think so turns it back, and the two compare notes.
 //! 2. An entry sends no such write to a new keeper until each former one has **handed over**: it knows its successor, and the writes that
 //!    it has let through are saved. It names the former keepers that it knows of, since the entry may have skipped a ring.
 //! 3. An edit whose read began before that reads again, for the new keeper's copy may lack those writes.
@@ -11,6 +14,7 @@
 //!
 //! An entry asks only when it has a write for the partition, so a join costs the others nothing.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cartwheel_ring::{NodeId, Partition, Ring};
@@ -19,14 +23,19 @@ use smallvec::SmallVec;
 use super::{HandedOver, Item, Peers, Standing, Turn};
 use crate::membership::View;
 use crate::timing::serve::{ASK_AGAIN_AFTER, SUCCESSION_LIFE, TURNS_PATIENCE};
-use crate::{Map, Time};
+use crate::{Level, Map, Time};
 
 /// The partitions whose keepers in this data center have changed lately.
 #[derive(Default)]
 pub(crate) struct Keepers {
     successions: Map<Partition, Succession>,
-    /// When each peer was last asked to compare rings.
+    /// The nodes whose last states said that their disks are full.
+    full: BTreeSet<NodeId>,
+    /// The same, as of the successions.
+    passed_over: BTreeSet<NodeId>,
+    /// When each peer was last asked to compare rings, and for its state.
     compared: Map<NodeId, Time>,
+    asked_for_state: Map<NodeId, Time>,
     /// Each has a clone for every write that is unanswered.
     unanswered: Map<(NodeId, Partition), Unanswered>,
 }
@@ -63,27 +72,22 @@ pub(crate) enum Handover {
 }
 
 impl Keepers {
-    pub fn follow(
-        &mut self,
-        now: Time,
-        dc: usize,
-        rings: [&Ring; 2],
-        all: impl Iterator<Item = Partition>,
-    ) {
-        for partition in all {
-            let [before, after] = rings.map(|it| it.owners_in(dc, partition).next());
-            if let Some(before) = before.filter(|it| Some(*it) != after) {
-                let it = self.successions.entry(partition).or_default();
-                it.former.retain(|it| *it != before && Some(*it) != after);
-                it.former.push(before);
-                (it.awaited, it.changed, it.heard) = (it.former.clone(), now, now);
-            }
-        }
+    pub fn note_room(&mut self, node: NodeId, is_full: bool) {
+        match is_full {
+            true => self.full.insert(node),
+            false => self.full.remove(&node),
+        };
+    }
+
+    pub fn is_passed_over(&self, node: NodeId) -> bool {
+        self.passed_over.contains(&node)
     }
 
     pub fn forget(&mut self, now: Time) {
         (self.successions).retain(|_, it| now - it.changed < SUCCESSION_LIFE);
-        self.compared.retain(|_, at| now - *at < ASK_AGAIN_AFTER);
+        for asked in [&mut self.compared, &mut self.asked_for_state] {
+            asked.retain(|_, at| now - *at < ASK_AGAIN_AFTER);
+        }
         self.unanswered.retain(|_, it| it.has_clones());
     }
 
@@ -103,15 +107,127 @@ impl Keepers {
 
     /// Says yes only now and then, however many writes wait.
     pub fn may_compare_rings(&mut self, now: Time, with: NodeId) -> bool {
-        let is_due = (self.compared.get(&with)).is_none_or(|at| now - *at >= ASK_AGAIN_AFTER);
-        self.compared.extend(is_due.then_some((with, now)));
-        is_due
+        may_ask(&mut self.compared, now, with)
     }
 }
 
 impl Turn<'_> {
     pub fn keeper_of(&self, partition: Partition) -> Option<NodeId> {
-        self.view.ring().owners_in(self.dc, partition).next()
+        self.keeper_for(self.dc, partition)
+    }
+
+    pub(super) fn keeper_for(&self, dc: usize, partition: Partition) -> Option<NodeId> {
+        let passed_over = &self.peers.keepers.passed_over;
+        self.keeper_under(self.view.ring(), passed_over, dc, partition)
+    }
+
+    fn keeper_under(
+        &self,
+        ring: &Ring,
+        passed_over: &BTreeSet<NodeId>,
+        dc: usize,
+        partition: Partition,
+    ) -> Option<NodeId> {
+        self.candidates(ring, dc, partition)
+            .find(|it| !passed_over.contains(it))
+    }
+
+    /// The owners, in the order in which they become the keeper for a data center.
+    fn candidates<'r>(
+        &self,
+        ring: &'r Ring,
+        dc: usize,
+        partition: Partition,
+    ) -> impl Iterator<Item = NodeId> + use<'r> {
+        let dcs = match self.settings.level >= Level::V13 && self.hands_turns_over() {
+            true => ring.datacenters().names().len(),
+            false => 0,
+        };
+        let elsewhere = (0..dcs).filter(move |it| *it != dc);
+        (std::iter::once(dc).chain(elsewhere)).flat_map(move |it| ring.owners_in(it, partition))
+    }
+
+    /// The owners at which this data center's commands may take turns: its own, and the keeper if that is elsewhere.
+    pub fn turn_givers(&self, partition: Partition) -> SmallVec<[NodeId; 2]> {
+        let mut owners = SmallVec::from_iter(self.view.ring().owners_in(self.dc, partition));
+        owners.extend(self.keeper_of(partition).filter(|it| !owners.contains(it)));
+        owners
+    }
+
+    /// The data center whose turns an entry takes. One that is not listed takes this node for a neighbour.
+    pub(super) fn dc_of_entry(&self, entry: NodeId) -> usize {
+        match self.view.is_present(entry) {
+            true => self.view.dc_of(entry),
+            false => self.dc,
+        }
+    }
+
+    /// Whether this node is the keeper for a data center. For another than its own, it takes an entry's word for
+    /// the disks that it cannot ask about.
+    pub(super) fn is_keeper_for(&self, dc: usize, partition: Partition) -> bool {
+        let may_be_keeper = |it: &NodeId| {
+            !self.peers.keepers.is_passed_over(*it)
+                && (dc == self.dc || is_hopeful(self.peers, *it))
+        };
+        (self.candidates(self.view.ring(), dc, partition)).find(may_be_keeper) == Some(self.me)
+    }
+
+    /// Two nodes disagree about the keeper for a data center. If this one's news of a disk may be the cause, it asks for fresher.
+    pub(super) fn check_room(&mut self, dc: usize, partition: Partition) {
+        let keeper = self.keeper_for(dc, partition);
+        let candidates = self.candidates(self.view.ring(), dc, partition);
+        let passed_over = candidates.take_while(|it| Some(*it) != keeper);
+        let is_for_another = dc != self.dc && self.settings.level >= Level::V13;
+        for node in passed_over.chain(keeper.filter(|_| is_for_another)) {
+            if may_ask(&mut self.peers.keepers.asked_for_state, self.now, node) {
+                self.peers.send(node, Item::ShowState);
+            }
+        }
+    }
+
+    /// A keeper has turned a write back. It may know of room on a disk that this node can no longer ask about.
+    pub fn doubt_keeper(&mut self, partition: Partition) {
+        for owner in self.view.ring().owners(partition).iter() {
+            if !is_hopeful(self.peers, *owner) {
+                self.peers.keepers.note_room(*owner, false);
+            }
+        }
+        self.check_room(self.dc, partition);
+    }
+
+    /// Call whenever the member list has changed.
+    pub fn follow_ring(&mut self, before: &Ring) {
+        if before.datacenters().names() == self.view.datacenters().names() {
+            let passed_over = self.peers.keepers.passed_over.clone();
+            self.note_successions(before, &passed_over);
+        }
+    }
+
+    /// Takes note of disks that have filled up, or have room again.
+    pub(super) fn follow_room(&mut self) {
+        let keepers = &mut self.peers.keepers;
+        if keepers.full != keepers.passed_over && self.settings.level >= Level::V13 {
+            let before = std::mem::replace(&mut keepers.passed_over, keepers.full.clone());
+            self.note_successions(self.view.ring(), &before);
+            self.peers.note_change();
+        }
+    }
+
+    /// Compares the keepers with those under an earlier ring and earlier news of disks.
+    fn note_successions(&mut self, ring: &Ring, passed_over: &BTreeSet<NodeId>) {
+        if !self.hands_turns_over() {
+            return;
+        }
+        for partition in self.settings.layout.all_partitions() {
+            let before = self.keeper_under(ring, passed_over, self.dc, partition);
+            let after = self.keeper_of(partition);
+            if let Some(before) = before.filter(|it| Some(*it) != after) {
+                let it = self.peers.keepers.successions.entry(partition).or_default();
+                it.former.retain(|it| *it != before && Some(*it) != after);
+                it.former.push(before);
+                (it.awaited, it.changed, it.heard) = (it.former.clone(), self.now, self.now);
+            }
+        }
     }
 
     /// Founders have a new ring at every moment, and their writes cannot wait for them to agree.
@@ -134,7 +250,13 @@ impl Turn<'_> {
         if is_due {
             it.next_question = now + ASK_AGAIN_AFTER;
         }
-        asked.retain(|it| is_hopeful(peers, *it));
+        // One elsewhere hands over only to a successor that answers.
+        let has_successor =
+            (self.keeper_of(partition)).is_some_and(|it| is_hopeful(self.peers, it));
+        let peers = &mut *self.peers;
+        asked.retain(|it| {
+            is_hopeful(peers, *it) && (has_successor || self.view.dc_of(*it) == self.dc)
+        });
         if asked.is_empty() {
             return Handover::PassedOver;
         }
@@ -143,12 +265,14 @@ impl Turn<'_> {
             peers.send(node, Item::HandOver(partition, changed));
             peers.probe(node);
         }
+        self.check_room(self.dc, partition);
         Handover::Awaited(asked)
     }
 
     pub(super) fn hear_of_handover(&mut self, from: NodeId, word: &HandedOver) {
-        if let Some(it) = self.peers.keepers.successions.get_mut(&word.partition)
-            && let keeper = self.view.ring().owners_in(self.dc, word.partition).next()
+        if self.peers.keepers.successions.contains_key(&word.partition)
+            && let keeper = self.keeper_of(word.partition)
+            && let Some(it) = self.peers.keepers.successions.get_mut(&word.partition)
             && (it.changed, keeper) == (word.changed, word.keeper)
             && it.awaited.contains(&from)
         {
@@ -174,6 +298,12 @@ impl Succession {
             self.heard = now;
         }
     }
+}
+
+fn may_ask(asked: &mut Map<NodeId, Time>, now: Time, node: NodeId) -> bool {
+    let is_due = (asked.get(&node)).is_none_or(|at| now - *at >= ASK_AGAIN_AFTER);
+    asked.extend(is_due.then_some((node, now)));
+    is_due
 }
 
 pub(super) fn is_hopeful(peers: &Peers, node: NodeId) -> bool {

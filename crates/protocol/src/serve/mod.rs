@@ -45,8 +45,8 @@ pub(crate) use self::read::{Reading, Repair, quorum};
 use self::replica::Replica;
 pub(crate) use self::turn::Turn;
 pub(crate) use self::wake::Wake;
-use crate::Time;
 use crate::message::Id;
+use crate::{Level, Time};
 
 /// The node as a home and as a replica.
 #[derive(Default)]
@@ -108,13 +108,14 @@ impl Serve {
             Item::HandOver(partition, changed) => {
                 (self.handing).ask(turn, &mut self.turns, from, partition, changed)
             }
+            Item::ShowState => turn.peers.show_state(from),
             Item::HandedOver(word) => turn.hear_of_handover(from, &word),
             Item::AreAddsAnswered(partition, last) => {
                 if turn.peers.keepers.has_answered_all(from, partition) {
                     turn.peers.send(from, Item::AddsAnswered(partition, last));
                 }
             }
-            Item::AddsAnswered(partition, last) => self.handing.excuse(from, partition, last),
+            Item::AddsAnswered(partition, last) => self.handing.excuse(turn, from, partition, last),
 
             Item::Request(tag, Request::Replica(request)) => {
                 (self.replica).receive(turn, &mut self.holdings, from, tag, request)
@@ -158,17 +159,29 @@ impl Serve {
         step: Step,
     ) {
         let partition = turn.partition_of(step.key());
-        if !self.turns.are_given_here(turn, partition) {
+        if !self.turns.are_given_here(turn, entry, partition) {
             return turn.peers.reply(entry, tag, Reply::NotTheKeeper);
         }
         turn.peers.note_turn(entry);
         if matches!(&step, Step::Save(save) if !save.reported.is_empty()) {
-            self.handing.note_add(turn.now, entry, partition);
+            self.handing.note_add(turn, entry, partition);
         }
-        self.admit(turn, asker, step)
+        self.line_up(turn, asker, step)
     }
 
-    fn admit(&mut self, turn: &mut Turn, asker: (NodeId, Tag), step: Step) {
+    /// For a request from an entry that does not take this node for the keeper.
+    fn admit(&mut self, turn: &mut Turn, asker @ (entry, _): (NodeId, Tag), step: Step) {
+        // The entry knows that this is no place for an edit to take turns, and counts that.
+        let is_elsewhere = step.is_edit()
+            && !(turn.partitions.of(turn.partition_of(step.key())).is_owner
+                && turn.view.dc_of(entry) == turn.dc);
+        match is_elsewhere {
+            true => self.take_step(turn, asker, step),
+            false => self.line_up(turn, asker, step),
+        }
+    }
+
+    fn line_up(&mut self, turn: &mut Turn, asker: (NodeId, Tag), step: Step) {
         if let Some(step) = self.turns.admit(turn, asker, step) {
             self.take_step(turn, asker, step);
         }
@@ -284,11 +297,15 @@ impl Serve {
         }
     }
 
-    /// Takes note of another life of the disk, and of rows that it has let go.
+    /// Takes note of another life of the disk, of which disks are full, and of rows that it has let go.
     fn follow_disk(&mut self, turn: &mut Turn) {
         if self.holdings.follow_run(turn) {
             (self.numbering, self.replica) = Default::default();
         }
+        if self.holdings.follow_room(turn) && turn.settings.level >= Level::V13 {
+            self.turns.turn_back(turn, |_, _, _| true);
+        }
+        turn.follow_room();
         for partition in turn.store.take_thinned_partitions() {
             self.holdings.note_release(partition);
             turn.counters.actors_retired += self.numbering.note_release(partition);

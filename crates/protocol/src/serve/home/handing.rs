@@ -13,8 +13,8 @@ use crate::{Map, Time};
 pub(in crate::serve) struct Handing {
     /// The entries that wait. Each has one question for a partition, which lasts no longer than the writes that are unanswered.
     questions: Map<(NodeId, Partition), Question>,
-    /// The entries whose adds have lately come here for their turns.
-    adders: Map<Partition, Map<NodeId, Adder>>,
+    /// The entries whose adds have lately come here for their turns, by their data center.
+    adders: Map<(usize, Partition), Map<NodeId, Adder>>,
 }
 
 #[derive(Default)]
@@ -40,7 +40,7 @@ impl Handing {
         changed: Time,
     ) {
         let exists = partition.index() < turn.settings.layout.all_partitions().count();
-        if exists && !turns.are_given_here(turn, partition) {
+        if exists && !turns.are_given_here(turn, entry, partition) {
             let new = || Question {
                 changed,
                 unsaved: None,
@@ -52,14 +52,14 @@ impl Handing {
         }
     }
 
-    pub fn note_add(&mut self, now: Time, entry: NodeId, partition: Partition) {
-        let adders = self.adders.entry(partition).or_default();
-        adders.entry(entry).or_default().last_add = now;
+    pub fn note_add(&mut self, turn: &Turn, entry: NodeId, partition: Partition) {
+        let adders = self.adders.entry((turn.dc_of_entry(entry), partition));
+        adders.or_default().entry(entry).or_default().last_add = turn.now;
     }
 
     /// An entry has answered all its adds, of which the last came then.
-    pub fn excuse(&mut self, entry: NodeId, partition: Partition, last_add: Time) {
-        if let Some(adders) = self.adders.get_mut(&partition)
+    pub fn excuse(&mut self, turn: &Turn, entry: NodeId, partition: Partition, last_add: Time) {
+        if let Some(adders) = self.adders.get_mut(&(turn.dc_of_entry(entry), partition))
             && adders.get(&entry).is_some_and(|it| it.last_add == last_add)
         {
             adders.remove(&entry);
@@ -79,19 +79,23 @@ impl Handing {
             let unsaved =
                 (question.unsaved).get_or_insert_with(|| saving.writes_to(partition).collect());
             unsaved.retain(|it| saving.is_unsaved(*it));
+            let dc = turn.dc_of_entry(entry);
             let is_done = unsaved.is_empty()
-                && (self.adders.get_mut(&partition))
+                && (self.adders.get_mut(&(dc, partition)))
                     .is_none_or(|it| have_all_answered(turn, saving, partition, it));
             if is_done {
                 let word = HandedOver {
                     partition,
                     changed: question.changed,
-                    keeper: turn.keeper_of(partition),
-                    former: turn.peers.keepers.former(partition).into(),
+                    keeper: turn.keeper_for(dc, partition),
+                    former: match dc == turn.dc {
+                        true => turn.peers.keepers.former(partition).into(),
+                        false => Vec::new(),
+                    },
                 };
                 turn.peers.send(entry, Item::HandedOver(word));
             }
-            !is_done && turn.keeper_of(partition) != Some(turn.me)
+            !is_done && !turn.is_keeper_for(dc, partition)
         });
     }
 }

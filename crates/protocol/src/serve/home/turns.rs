@@ -1,4 +1,4 @@
-//! The writes to one key from one data center take turns at its owner there.
+//! The writes to one key from one data center take turns at its [keeper](crate::serve::keepers).
 //!
 //! An **edit** is a write that its entry has worked out from a read. It comes with a [`Claim`], which has the hashes of the
 //! copies that were read. At its turn, the home's copy is either one of those, and the edit goes ahead, or it is sent to the
@@ -80,6 +80,10 @@ impl Step {
         }
     }
 
+    pub fn is_edit(&self) -> bool {
+        self.claim().is_some()
+    }
+
     fn claim(&self) -> Option<&Claim> {
         match self {
             Self::Number(number) => number.claim.as_ref(),
@@ -122,11 +126,6 @@ impl Turns {
                 _ => Some(step),
             };
         };
-        // The entry knows that this is no place to take turns, and counts that.
-        let is_owner = turn.partitions.of(turn.partition_of(step.key())).is_owner;
-        if !is_owner || turn.view.dc_of(entry) != turn.dc {
-            return Some(step);
-        }
         let line = self.lines.entry(step.key().clone()).or_default();
         self.due.push(step.key().clone());
         // A holder that has not taken in this node's copy is judged anew.
@@ -148,19 +147,40 @@ impl Turns {
         None
     }
 
-    /// Whether this node is the partition's keeper. If not, it turns back all that wait there.
-    pub fn are_given_here(&mut self, turn: &mut Turn, partition: Partition) -> bool {
-        if turn.keeper_of(partition) == Some(turn.me) {
+    /// Whether this node is the partition's keeper for an entry's data center. If not, it turns back all that wait from there.
+    pub fn are_given_here(&mut self, turn: &mut Turn, entry: NodeId, partition: Partition) -> bool {
+        let dc = turn.dc_of_entry(entry);
+        if turn.is_keeper_for(dc, partition) {
             return true;
         }
-        let layout = &turn.settings.layout;
-        for (_, line) in (self.lines).extract_if(|key, _| layout.partition_of(key) == partition) {
-            self.waiting -= line.len();
-            for ((entry, tag), _) in line.edits.into_iter().chain(line.others) {
-                turn.peers.reply(entry, tag, Reply::NotTheKeeper);
+        turn.check_room(dc, partition);
+        self.turn_back(turn, |turn, key, entry| {
+            turn.partition_of(key) == partition && turn.dc_of_entry(entry) == dc
+        });
+        false
+    }
+
+    /// Ends the holds of some keys and entries, and turns back their requests that wait.
+    pub fn turn_back(&mut self, turn: &mut Turn, is_over: impl Fn(&Turn, &Key, NodeId) -> bool) {
+        for (key, line) in &mut self.lines {
+            let waited = line.len();
+            let was_held = (line.holder)
+                .take_if(|it| is_over(turn, key, it.asker.0))
+                .is_some();
+            let mut stays = |&((entry, tag), _): &(Asker, Step)| {
+                let stays = !is_over(turn, key, entry);
+                if !stays {
+                    turn.peers.reply(entry, tag, Reply::NotTheKeeper);
+                }
+                stays
+            };
+            line.edits.retain(&mut stays);
+            line.others.retain(stays);
+            self.waiting -= waited - line.len();
+            if was_held || line.len() < waited {
+                self.due.push(key.clone());
             }
         }
-        false
     }
 
     /// The entry has gone elsewhere. Dots that were numbered after its last word would be a gap for good.

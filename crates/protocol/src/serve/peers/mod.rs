@@ -802,6 +802,7 @@ impl Peers {
             (peer.run, peer.lacks_disk) = (Some(run), !has_disk);
         }
         self.record(from).stated = self.now;
+        self.keepers.note_room(from, is_full);
         self.holders.replace(from, (run, version), holdings);
         self.take_scope(from, scope);
     }
@@ -867,6 +868,7 @@ impl Peers {
             self.laggards.remove(&node);
             end_its_life(self, node);
             self.holders.forget(node);
+            self.keepers.note_room(node, false);
             self.take_scope(node, None);
             // A request that began under the ring before may still turn to it.
             self.record(node).lacks_disk = true;

@@ -4,7 +4,16 @@ use super::*;
 
 impl Shop {
     /// Has every entry count on one line for some seconds, by edits, from just before the ring changes. Says whether the key moved.
-    fn count_through(&mut self, orders: &[Order], change: impl FnOnce(&mut Cluster)) -> bool {
+    pub fn count_through(&mut self, orders: &[Order], change: impl FnOnce(&mut Cluster)) -> bool {
+        self.count_every(millis(10), orders, change)
+    }
+
+    pub fn count_every(
+        &mut self,
+        pause: std::time::Duration,
+        orders: &[Order],
+        change: impl FnOnce(&mut Cluster),
+    ) -> bool {
         let owners = |it: &mut Self| it.cluster.owners_at(it.entries[0], &it.key);
         let (before, mut change) = (owners(self), Some(change));
         self.is_changing = true;
@@ -13,7 +22,7 @@ impl Shop {
                 change(&mut self.cluster);
             }
             self.send(round % 3, orders);
-            self.run_for(millis(10));
+            self.run_for(pause);
         }
         self.wait();
         for sum in 1..=self.calls.len() {
