@@ -245,6 +245,11 @@ impl Channel {
         (self.peers.get(&peer)).map_or(SILENT, |peer| peer.paths.patience())
     }
 
+    /// Gives a peer the patience for a longer link than has been measured. One that has only just fallen silent is so no longer.
+    pub fn presume_round_trip(&mut self, peer: NodeId, round_trip: Duration, now: Time) {
+        self.change(peer, |peer, _| peer.paths.presume(round_trip, now));
+    }
+
     /// Sends one probe, unless the peer is being probed anyway. Its answer opens a session and times the round trip. No answer
     /// has no consequence, so this suits a search among many peers, of whom a step would leave each to be probed until it answered.
     pub fn call(&mut self, peer: NodeId) {

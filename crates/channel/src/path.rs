@@ -60,6 +60,8 @@ pub(crate) struct Paths {
     paths: Sparse<Path>,
     /// The latest first.
     round_trips: Option<[Duration; 4]>,
+    /// A round trip that has not been measured, and the last time at which a wait for the peer may begin and have room for it.
+    presumed: Option<(Duration, Time)>,
     /// When the peer last fell silent, and when it last ceased to be.
     pub fell_silent: Time,
     returned: Time,
@@ -154,6 +156,7 @@ impl Paths {
             let round_trips = self.round_trips.get_or_insert([took.min(PROBE); _]);
             round_trips.rotate_right(1);
             round_trips[0] = took;
+            self.presumed.take_if(|_| took <= KNOCK);
         }
         Ok(was_asked.then_some(took))
     }
@@ -200,7 +203,15 @@ impl Paths {
     }
 
     pub fn patience(&self) -> Duration {
-        2 * self.round_trip() + SILENT
+        let presumed = self
+            .presumed
+            .filter(|(_, until)| self.waiting_since().is_some_and(|it| it <= *until));
+        (2 * self.round_trip()).max(presumed.map_or(Duration::ZERO, |it| it.0)) + SILENT
+    }
+
+    /// This lasts until the peer answers promptly, or for as long as it takes to time the link.
+    pub fn presume(&mut self, round_trip: Duration, now: Time) {
+        self.presumed = Some((round_trip, now + 2 * round_trip + SILENT));
     }
 
     pub fn last_asked(&self, way: Way) -> Time {

@@ -128,8 +128,6 @@ pub(crate) mod serve {
     pub const RECALL_PAUSE: Duration = millis(500);
     /// The shortest and longest between a strained node's probes of a silent peer on whose word reads depend. They must know of its return in 2 s.
     pub const HAIL_PAUSE: [Duration; 2] = [millis(1400), millis(1700)];
-    /// Between two timings of every link for unanswered pings. A thin link loses some all the time.
-    pub const SURVEY_PAUSE: Duration = millis(30_000);
     /// How long after one of many silent peers has come back the others are expected to.
     pub const REJOIN: Duration = millis(1000);
     /// A new node takes its member list for whole once that has not grown for this long.
@@ -293,6 +291,10 @@ pub(crate) mod health {
     pub const GIVE_UP_UNANSWERED: Duration = millis(8800);
     /// A longer round trip is taken for this.
     pub const LONGEST_ROUND_TRIP: Duration = millis(60_000);
+    /// A link that has not been timed is taken for at most this long, so that a peer which has died meanwhile is found out.
+    pub const LONGEST_PRESUMED_ROUND_TRIP: Duration = millis(10_000);
+    /// A peer that resumes after a pause has answered all its pings within this.
+    pub const PONGS_OF_A_PAUSE: Duration = millis(100);
 
     /// A reply that took this much longer than the link explains has been in a queue.
     pub const LAG: Duration = millis(25);

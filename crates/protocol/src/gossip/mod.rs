@@ -44,6 +44,7 @@ use self::seeds::Rota;
 use self::vetting::{Vetted, Vetting};
 use self::waiting::Waiting;
 use crate::expiry::Asked;
+use crate::health::SlowPongs;
 use crate::local::{Local, ReplyTo};
 use crate::membership::reconciliation::{self, reconcile, redraw_interval};
 use crate::membership::{MAX_UNREACHABLE_NAMED, Steps, check_on, greeting, ping, random_members};
@@ -101,6 +102,7 @@ pub(crate) struct Gossip {
     rumour: Vec<NodeId>,
     changed: Time,
     next_ping: Time,
+    slow_pongs: SlowPongs,
     /// How many more members it may check on because others cannot reach them. Each pong names more, so this rises only with time.
     hearsay_checks: usize,
     next_seed_ping: Time,
@@ -131,6 +133,7 @@ impl Gossip {
             rumour: vec![local.me],
             changed: Time::default(),
             next_ping: local.now,
+            slow_pongs: SlowPongs::default(),
             hearsay_checks: MAX_UNREACHABLE_NAMED,
             next_seed_ping: local.now,
             next_call: local.now + CALL_ON_ABSENTEES,
@@ -274,7 +277,6 @@ impl Gossip {
                 local.detector.forget(node);
                 continue;
             }
-            (local.peers).note_unanswered(local.detector.silence(node, local.now));
             if local.detector.may_yet_answer(node, local.now)
                 && !local.peers.is_awaited_by_a_crowd(node)
             {
@@ -284,7 +286,10 @@ impl Gossip {
                 local.peers.probe(node);
             }
         }
-        local.peers.survey(local.view.present());
+        let is_far = |node, since| local.peers.has_been_far_since(node, since);
+        if let Some(slowdown) = self.slow_pongs.take(local.now, is_far) {
+            local.peers.follow_slowdown(slowdown, local.view.present());
+        }
         probe_everybody_if_alone(local);
         if is_ping_due {
             self.next_ping = local.now + local.peers.stretched(PING_INTERVAL);
@@ -387,7 +392,10 @@ impl Gossip {
                 let agrees = self.greeted(local, from, &theirs);
                 local.note_pong(from, &theirs);
                 self.closed_ports.note_pong(from, theirs.sent);
-                local.peers.note_round_trip(from, local.now - theirs.sent);
+                let is_slow = local
+                    .peers
+                    .passes_for_silence(from, local.now - theirs.sent);
+                self.slow_pongs.note(from, theirs.sent, local.now, is_slow);
                 let (sent, agreed) = (theirs.sent, theirs.agreed);
                 let asked = Some(Asked { sent, agreed }).filter(|_| agrees && sent <= local.now);
                 local.hear_for_expiry(from, sent, asked, &news);

@@ -14,6 +14,7 @@
 mod datacenter;
 mod peer;
 mod round_trips;
+mod slow_pongs;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use cartwheel_ring::NodeId;
 
 use self::datacenter::Datacenter;
 use self::peer::{Peer, Silence};
+pub(crate) use self::slow_pongs::{SlowPongs, Slowdown};
 use crate::timing::health::{LONGEST_PING_PAUSE, LONGEST_ROUND_TRIP};
 use crate::{Map, Time};
 

@@ -76,9 +76,14 @@ impl Links {
             .unwrap_or_default()
     }
 
-    /// Whether a round trip between two hosts passed for silence `at` some time, and had not been as long for three of them. It
-    /// takes one to notice the change, one to measure every link, and one to bring the news.
-    pub fn is_unmeasured(&self, one: Host, other: Host, at: Time, now: Time) -> bool {
+    /// Whether a round trip between two hosts passed for silence `at` some time, and had not been as long for so many of them.
+    pub fn is_unmeasured(
+        &self,
+        [one, other]: [Host; 2],
+        round_trips: u32,
+        at: Time,
+        now: Time,
+    ) -> bool {
         const PASSES_FOR_SILENCE: Duration = millis(1600);
         let mended = self.1.iter().filter(|(_, ended)| *ended > at);
         let all = (self.0.iter().map(|it| (it, now))).chain(mended.map(|(it, ended)| (it, *ended)));
@@ -93,7 +98,7 @@ impl Links {
             !it.link.delay.is_zero() && (it.lies_on(one, other) || it.lies_on(other, one))
         });
         round_trip >= PASSES_FOR_SILENCE
-            && on_path.any(|(it, _)| at < it.since + it.link.creep + 3 * round_trip)
+            && on_path.any(|(it, _)| at < it.since + it.link.creep + round_trips * round_trip)
     }
 
     pub fn largest_datagram(&self, from: Host, to: Host) -> Option<usize> {

@@ -62,9 +62,14 @@ impl Cluster {
                 self.names(&write.disks),
                 self.name(reader)
             );
-            let since = self.operation(read).start.saturating_sub(NEWS);
-            let since = Time::default() + Duration::from_nanos(since);
-            let is_measured = |it: &Host| !self.links.is_unmeasured(reader, *it, since, self.now);
+            let is_unmeasured = |holder, round_trips, id| {
+                let since = self.operation(id).start.saturating_sub(NEWS);
+                let since = Time::default() + Duration::from_nanos(since);
+                (self.links).is_unmeasured([reader, holder], round_trips, since, self.now)
+            };
+            // Only a write of the first round trip may be missed. Its news may have to open a session.
+            let is_measured =
+                |it: &Host| !(is_unmeasured(*it, 1, write.id) && is_unmeasured(*it, 3, read));
             if !self.is_in_reach(write, read, reader, key, is_measured) {
                 self.clients.excused.push(read);
                 return self.note_known_issue(KnownIssue::MissedUntilLinkIsMeasured, case);

@@ -87,9 +87,6 @@ pub(crate) struct Peers {
     next_sweep: [NextSweep; 2],
     /// When every member may next be made to sync.
     next_search: Time,
-    /// When it last began to [time every link](Self::note_unanswered), and how many rounds of that are left.
-    survey: Option<Time>,
-    survey_rounds: u8,
     rejoins_until: Time,
     next_recall: Time,
     last_return: Time,
@@ -203,8 +200,6 @@ impl Peers {
             concern: [None; 2],
             next_sweep: Default::default(),
             next_search: now,
-            survey: None,
-            survey_rounds: 0,
             rejoins_until: now,
             recalled: me,
             next_recall: now,

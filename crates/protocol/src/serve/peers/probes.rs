@@ -3,18 +3,15 @@
 use std::ops::Bound;
 use std::time::Duration;
 
-use cartwheel_channel::{HANDFUL, PROBE_IN_A_CROWD, SILENT};
+use cartwheel_channel::{HANDFUL, PROBE_IN_A_CROWD};
 use cartwheel_ring::NodeId;
 
 use super::{Duty, Peer, Peers, Standing};
 use crate::Time;
+use crate::health::Slowdown;
 use crate::serve::{Audience, Concern, Item, Request, ToReplica};
-use crate::timing::serve::{
-    HAIL_PAUSE, LONG_ROUND_TRIP, PROBE_PAUSE, RECALL_PAUSE, REJOIN, SURVEY_PAUSE,
-};
+use crate::timing::serve::{HAIL_PAUSE, PROBE_PAUSE, RECALL_PAUSE, REJOIN};
 
-/// The channel believes the shortest of so many round trips.
-const SURVEY_ROUNDS: u8 = 4;
 /// A strained node's upkeep is so many times slower.
 const STRETCH: u32 = 8;
 const SWEPT_AT_ONCE: usize = 100;
@@ -134,34 +131,40 @@ impl Peers {
         *due = Some(concern).max(*due);
     }
 
-    /// Gossip has timed a round trip. If the channel would have taken that for silence, links have slowed since it last used
-    /// them, and it measures them all afresh. Otherwise a holder would pass over members that are in its reach.
-    pub fn note_round_trip(&mut self, node: NodeId, took: Duration) {
-        if self.link(node) == Standing::Prompt && took > self.channel.patience(node) {
-            self.probe_members(Concern::Delay);
-        }
+    /// Whether the channel would have taken such a round trip for silence.
+    pub fn passes_for_silence(&self, node: NodeId, round_trip: Duration) -> bool {
+        round_trip > self.channel.patience(node)
     }
 
-    /// A peer has left gossip's pings unanswered for so long. If links have just turned very slow, to wait for a pong before measuring
-    /// them would double the time for which they pass for cuts. A large cluster cannot afford that for each member that dies.
-    pub fn note_unanswered(&mut self, silence: Duration) {
-        let is_due = self.survey.is_none_or(|it| self.now - it >= SURVEY_PAUSE);
-        if is_due && !self.is_large() && (LONG_ROUND_TRIP..SILENT).contains(&silence) {
-            (self.survey, self.survey_rounds) = (Some(self.now), SURVEY_ROUNDS);
-        }
+    /// Whether it has answered nothing promptly since then.
+    pub fn has_been_far_since(&self, node: NodeId, time: Time) -> bool {
+        (self.records.get(&node)).is_none_or(|it| it.is_far || it.answered < time)
     }
 
-    /// Call at each beat. A call that gets no answer is not repeated, so a real cut costs no more than these.
-    pub fn survey(&mut self, members: &[NodeId]) {
-        if let Some(left) = self.survey_rounds.checked_sub(1) {
-            self.survey_rounds = left;
-            for &node in members {
-                let is_near = |it: &Peer| it.link == Standing::Prompt && !it.is_far;
-                if node != self.me && is_near(self.record(node)) {
-                    self.channel.call(node);
-                }
+    /// Links have slowed since the channel last used them. They get the patience for that at once, and are all measured afresh.
+    pub fn follow_slowdown(&mut self, slowdown: Slowdown, members: &[NodeId]) {
+        let Slowdown {
+            round_trip,
+            since,
+            only,
+        } = slowdown;
+        for &node in only.as_ref().map_or(members, std::slice::from_ref) {
+            let peer = self.record(node);
+            let is_near = !peer.is_far && peer.reached > since;
+            if node == self.me || is_near {
+                continue;
+            }
+            self.channel.presume_round_trip(node, round_trip, self.now);
+            let waited = self.channel.unanswered_for(node, self.now);
+            if self.link(node) == Standing::Silent
+                && !waited.is_zero()
+                && waited < self.channel.patience(node)
+            {
+                self.judge(node, Standing::Late);
+                self.call_again(node);
             }
         }
+        self.probe_members(Concern::Delay);
     }
 
     pub fn sweep(&mut self, members: &[NodeId]) {

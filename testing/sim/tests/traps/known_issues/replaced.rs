@@ -27,7 +27,7 @@ fn a_replaced_process_exits_within_five_seconds_of_a_heal() {
     };
     assert!((0..5).all(|seed| exits(false, seed)));
     assert!(
-        (0..40).all(|seed| exits(true, seed)),
+        (0..200).all(|seed| exits(true, seed)),
         "the replaced process is still running"
     );
 }
