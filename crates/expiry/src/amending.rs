@@ -75,7 +75,14 @@ pub fn doubts(copy: &Row, delta: &Row, home: Belief, clock: impl FnOnce() -> Tim
         Some(own) => others.any(|it| it.outlasts(&own)),
         // An emptying has left a deadline. A clear does that whenever its entry or its context says that it may have passed.
         None if ends_a_merge || !delta.dead().shadows().is_empty() => true,
-        None if made.peek().is_some() => made.any(|(_, it)| it.born != birth),
+        None if made.peek().is_some() => {
+            let is_one_cart = lines(copy).all(|(_, it)| it.born == birth);
+            let joined = match is_one_cart {
+                true => birth,
+                false => Timeline::at(copy, Timestamp(0)).joined(|_| true),
+            };
+            made.any(|(_, it)| it.born != joined)
+        }
         None => home.beside.is_none() || lines(copy).all(|(span, _)| delta.has_seen(span)),
     }
 }

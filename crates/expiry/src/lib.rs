@@ -27,6 +27,8 @@ mod takings;
 #[cfg(test)]
 mod tests;
 pub mod timeline;
+#[cfg(test)]
+mod twin_tests;
 mod writing;
 
 pub use amending::{Belief, Correction, Review, doubts, is_of_two_carts, outline, with_followers};

@@ -305,6 +305,11 @@ fn adds_that_overlap_through_an_owner_that_lags_lose_no_line() {
     (0..SEEDS).for_each(|seed| against_redis(seed, Overlaps::Unrepaired));
 }
 
+#[test]
+fn adds_that_overlap_through_owners_that_lag_expire_with_their_cart() {
+    (0..SEEDS).for_each(|seed| against_redis(seed, Overlaps::Repaired));
+}
+
 /// A deadline, as its client knows it.
 struct Given {
     at: u64,
@@ -330,7 +335,10 @@ fn across_a_cut(seed: u64) {
             }
             _ => {
                 let read = world.read(nodes);
-                let lines = world.remove(nodes, &read, random.bool(), random);
+                let (clears, held) = (random.bool(), lines_of(&world.merged(&nodes)));
+                let lines = world.remove(nodes, &read, clears, random);
+                // As on one Redis, a clear also ends the lines that its side took to have expired.
+                kept.retain(|it| !(clears && held.contains(it) && !lines.contains(it)));
                 if !lines.is_empty() && lines == read.lines && lines.is_superset(&kept) {
                     checkouts.push(world.now);
                 }
@@ -362,6 +370,12 @@ fn across_a_cut(seed: u64) {
 #[test]
 fn no_deadline_from_before_a_checkout_takes_a_later_add_on_either_side_of_a_cut() {
     (0..SEEDS).for_each(across_a_cut);
+}
+
+/// A longer search found these.
+#[test]
+fn no_history_of_one_cut_loses_an_add_to_a_dropped_deadline() {
+    [3446, 81482, 142955].into_iter().for_each(across_a_cut);
 }
 
 /// Any two nodes may take a request.
@@ -600,22 +614,5 @@ fn a_renewal_whose_cart_is_emptied_before_it_is_saved_takes_no_later_add_beyond_
                 world.log
             );
         }
-    }
-}
-
-/// An open bug of `docs/known-issues.md`. The test is expected to fail.
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic = "seed 3446 loses"]
-    fn no_history_of_one_cut_loses_an_add_to_a_dropped_deadline() {
-        across_a_cut(3446);
-    }
-
-    #[test]
-    #[should_panic = "a line has outlived its cart"]
-    fn adds_that_overlap_through_owners_that_lag_expire_with_their_cart() {
-        (0..SEEDS).for_each(|seed| against_redis(seed, Overlaps::Repaired));
     }
 }

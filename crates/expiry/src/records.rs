@@ -173,7 +173,7 @@ pub(super) struct Lifetime {
     pub is_ordered: bool,
     /// This time had truly come when it was given, so it is also for carts that were born earlier out of its writer's sight.
     pub born_before: Timestamp,
-    /// Any other births of the lines that its writer was shown.
+    /// The births of the lines that its writer was shown. Up to release 0.3.0, only those from `born_before` on.
     pub births: Vec<Timestamp>,
     pub footing: Footing,
     /// Which earlier version wrote it, if any did.
@@ -208,6 +208,11 @@ impl Lifetime {
     /// Whether it was given to a cart that seemed empty, and so can only lengthen another.
     pub fn is_blank(&self) -> bool {
         self.covered.is_empty() && self.births.is_empty()
+    }
+
+    /// A write that was made by then was in time for it as its client meant it.
+    pub fn sure_end(&self) -> Deadline {
+        self.until.min(self.earliest_end.unwrap_or(self.until))
     }
 
     pub fn was_given_to(&self, born: Timestamp) -> bool {

@@ -1,6 +1,6 @@
 //! Deadlines that follow each other without a break.
 
-use cartwheel_causal::{Row, Span, Timestamp};
+use cartwheel_causal::{Row, Span, Stamp, Timestamp};
 
 use super::Deadline;
 use super::records::{Lapse, Lifetime, Record};
@@ -14,6 +14,10 @@ pub(super) struct Spell {
     /// It was given to the carts that were born before this, and to those with these births.
     born_before: Timestamp,
     births: Vec<Timestamp>,
+    /// When it would surely end without its blank, orphan and void deadlines.
+    held_until: Option<Deadline>,
+    /// What the writers of its void deadlines saw.
+    seen_in_vain: Row,
     pub state: State,
 }
 
@@ -28,6 +32,7 @@ pub(super) enum State {
 /// In order, and all idle.
 pub(super) fn spells_of(row: &Row) -> Vec<Spell> {
     let mut lifetimes = Vec::from_iter(Lifetime::all_dated_in(row));
+    join_twins(&mut lifetimes, row);
     lifetimes.sort_by_key(|(_, lifetime)| lifetime.since);
     let mut spells = Vec::<Spell>::new();
     for (dots, mut lifetime) in lifetimes {
@@ -42,19 +47,24 @@ pub(super) fn spells_of(row: &Row) -> Vec<Spell> {
                 lifetimes: Vec::new(),
                 born_before: Timestamp(0),
                 births: Vec::new(),
+                held_until: None,
+                seen_in_vain: Row::default(),
                 state: State::Idle,
             });
         }
         let last_end = spells.iter().nth_back(1).map(|it| it.until);
         let spell = spells.last_mut().expect("there is one by now");
         spell.until = spell.until.max(until);
+        let mut holds = false;
         if !lifetime.is_blank() && lifetime.is_void(dots, row) {
+            spell.seen_in_vain = spell.seen_in_vain.merge(&lifetime.covered);
             let lapsed = union(Lapse::all_in(row).map(|(_, it)| it.hidden));
             lifetime.covered = common(&lifetime.covered, &lapsed);
             // No cart has this birth. With none it would be blank, and never pass.
             lifetime.births = vec![Timestamp(u64::MAX)];
         } else if !lifetime.is_blank() {
             if !lifetime.is_orphan(row, last_end) {
+                holds = true;
                 spell.born_before = spell.born_before.max(lifetime.born_before);
                 lifetime.births.iter().for_each(|born| spell.give_to(*born));
             }
@@ -62,13 +72,14 @@ pub(super) fn spells_of(row: &Row) -> Vec<Spell> {
                 spell.give_to(born);
             }
         }
+        spell.held_until = spell.held_until.max(holds.then(|| lifetime.sure_end()));
         spell.lifetimes.push((dots, lifetime));
     }
     // A line may have been amended since a deadline saw it.
     for spell in &mut spells {
         for (span, stamp) in lines(row) {
             let born = stamp.born.unwrap_or(stamp.made);
-            if !spell.is_for(born) && spell.names(span) {
+            if !spell.births.contains(&born) && spell.names(span) {
                 spell.give_to(born);
             }
         }
@@ -76,9 +87,22 @@ pub(super) fn spells_of(row: &Row) -> Vec<Spell> {
     spells
 }
 
+/// The attempts at one write gave one deadline, so the later counts. Apart, one could pass and be destroyed, and end its twin too.
+fn join_twins(lifetimes: &mut [(Span, Lifetime)], row: &Row) {
+    if lifetimes.len() < 2 || row.aliases().next().is_none() {
+        return;
+    }
+    for place in 0..lifetimes.len() {
+        let twins = row.and_twins(&Row::killing([lifetimes[place].0]));
+        let twins = lifetimes.iter().filter(|(dots, _)| twins.has_seen(*dots));
+        let since = twins.map(|(_, it)| it.since).min();
+        lifetimes[place].1.since = since.expect("it is among them");
+    }
+}
+
 impl Spell {
     fn give_to(&mut self, born: Timestamp) {
-        if !self.is_for(born) {
+        if !self.births.contains(&born) {
             self.births.push(born);
         }
     }
@@ -86,6 +110,14 @@ impl Spell {
     /// Whether it was given to the cart with this birth.
     pub fn is_for(&self, born: Timestamp) -> bool {
         born < self.born_before || self.births.contains(&born)
+    }
+
+    /// Whether a line of one of its carts was made in time. A deadline that is blank, or may have been dropped, lends the others no time
+    /// over a cart that they did not see.
+    pub fn is_in_time(&self, Stamp { made, born, .. }: Stamp) -> bool {
+        self.surely_lasts_until(made)
+            && (Some(Deadline::At(made)) <= self.held_until
+                || self.births.contains(&born.unwrap_or(made)))
     }
 
     /// Whether a writer of one of its deadlines saw any of these dots.
@@ -109,15 +141,18 @@ impl Spell {
         union(self.lifetimes().map(|it| it.covered.clone()))
     }
 
+    /// The dots that its writers were told would live, whatever has become of their deadlines.
+    pub fn renewed(&self) -> Row {
+        self.covered().merge(&self.seen_in_vain)
+    }
+
     pub fn given(&self) -> impl Iterator<Item = Timestamp> {
         self.lifetimes().filter_map(|it| it.given)
     }
 
     /// A write that was made by then was in time for a deadline as its client meant it.
     pub fn sure_end(&self) -> Deadline {
-        let ends = self
-            .lifetimes()
-            .map(|it| it.until.min(it.earliest_end.unwrap_or(it.until)));
+        let ends = self.lifetimes().map(Lifetime::sure_end);
         ends.max().unwrap_or(self.until)
     }
 

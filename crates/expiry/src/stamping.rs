@@ -40,6 +40,15 @@ pub(super) fn latest_birth(lines: impl Iterator<Item = (Span, Stamp)>) -> Option
     latest.max(first.and_then(|(made, is_unknown)| is_unknown.then_some(made)))
 }
 
+/// The birth that a new line takes from some `lines`. If several carts have met in a key, it joins one that has the key's deadline.
+pub(super) fn birth_to_join<Lines: Iterator<Item = (Span, Stamp)>>(
+    lines: impl Fn() -> Lines,
+    has_the_deadline: impl Fn(Timestamp) -> bool,
+) -> Option<Timestamp> {
+    let expiring = lines().filter(|(_, it)| has_the_deadline(it.born.unwrap_or(it.made)));
+    latest_birth(expiring).or_else(|| latest_birth(lines()))
+}
+
 /// The stamp of a write that ends some dots of a stored copy, and then makes its own at `now`. A copy that `may_lack_the_cart`
 /// says nothing of a key that it has never seen.
 pub fn stamp_at_home(
@@ -121,7 +130,7 @@ impl Renewal {
             if makes_a_key(field) {
                 // Only a deadline that names them could take the others.
                 let stamp = stamp.filter(|it| it.made <= end)?;
-                births.extend(stamp.born.filter(|it| *it >= now && !births.contains(it)));
+                births.extend(stamp.born.filter(|it| !births.contains(it)));
                 youngest.extend((now <= later(stamp.made, SKEW)).then_some(dots));
                 has_a_line = true;
             }

@@ -15,7 +15,7 @@ use super::{
 };
 
 /// The write that a client makes at `now`, after reading `copy`. Its dots are in a lane of their own.
-fn write(copy: &Row, now: u64, changes: impl FnOnce(&Moment) -> Vec<Change>) -> Row {
+pub(super) fn write(copy: &Row, now: u64, changes: impl FnOnce(&Moment) -> Vec<Change>) -> Row {
     let timestamp = Timestamp(now);
     let timeline = Timeline::at(copy, timestamp);
     let (earliest, latest, agree) = (timestamp, timestamp, true);
@@ -49,7 +49,7 @@ pub(super) fn context_of(shown: &Row, moment: &Moment) -> Context {
     context
 }
 
-fn assign(field: &[u8], value: &'static str) -> Change {
+pub(super) fn assign(field: &[u8], value: &'static str) -> Change {
     Change::Set {
         field: field.into(),
         value: value.into(),
@@ -171,7 +171,7 @@ fn moving_a_value_that_superseded_an_expired_line_brings_no_other_line_back() {
     assert!(!shown.has_line(b"pen"));
 }
 
-fn add_line(copy: &Row, now: u64, item: &str) -> Row {
+pub(super) fn add_line(copy: &Row, now: u64, item: &str) -> Row {
     write(copy, now, |_| vec![assign(item.as_bytes(), "1")])
 }
 
@@ -179,14 +179,14 @@ fn delete(copy: &Row, now: u64) -> Row {
     write(copy, now, |_| vec![Change::Clear])
 }
 
-fn expire(copy: &Row, now: u64, deadline: u64) -> Row {
+pub(super) fn expire(copy: &Row, now: u64, deadline: u64) -> Row {
     write(copy, now, |moment| {
         vec![moment.assigning(Deadline::At(Timestamp(deadline)))]
     })
 }
 
 /// The items that are shown at `now`.
-fn items(row: &Row, now: u64) -> Vec<String> {
+pub(super) fn items(row: &Row, now: u64) -> Vec<String> {
     let shown = Timeline::at(row, Timestamp(now)).shown();
     shown
         .items()
@@ -315,6 +315,35 @@ fn a_deadline_that_a_delete_could_not_see_takes_no_line_from_after_that_delete()
         items(&add_line(&expire(&both, 5, 10), 6, "pen"), 11),
         [""; 0]
     );
+}
+
+#[test]
+fn a_write_that_is_stamped_from_a_read_of_two_carts_joins_the_one_with_the_deadline() {
+    let nothing = Row::default();
+    let both = expire(&add_line(&nothing, 1, "mug"), 2, 10).merge(&add_line(&nothing, 4, "pen"));
+    let (read, now) = (Timeline::at(&both, Timestamp(5)), Timestamp(5));
+    let moment = read.moment(Some(Clocks {
+        earliest: now,
+        latest: now,
+        agree: true,
+    }));
+    let Some(Change::Stamp(stamp)) = moment.stamping(Some(&read.shown()), None) else {
+        panic!("it has two clocks");
+    };
+    let row = both.merge(&stamped(unstamped(5, b"cup"), stamp, |_| true));
+    assert_eq!(items(&row, 11), ["pen"]);
+}
+
+#[test]
+fn a_key_of_two_types_shows_the_deadline_that_takes_either() {
+    let (nothing, end) = (Row::default(), Some(Deadline::At(Timestamp(10))));
+    let cart = expire(&add_line(&nothing, 1, "mug"), 2, 10).merge(&set(&nothing, 4, "ada", None));
+    let string = set(&nothing, 1, "ada", Some(10)).merge(&add_line(&nothing, 4, "mug"));
+    for both in [&cart, &string] {
+        assert_eq!(Deadline::of(&Timeline::at(both, Timestamp(5)).shown()), end);
+    }
+    assert!(items(&cart, 11).is_empty() && get(&cart, 11).is_some());
+    assert!(items(&string, 11) == ["mug"] && get(&string, 11).is_none());
 }
 
 #[test]
@@ -672,7 +701,7 @@ fn carts_of_earlier_versions_show_what_they_showed_and_expire_as_they_would_have
         let shown = [show(now.parse().unwrap()), show(1000)];
         match shown_now.strip_suffix("@0") {
             // That version hid a deadline which was to take some of the lines.
-            Some(lines) if shown_now != shown_later && !row.has_line(STRING_FIELD) => {
+            Some(lines) if shown_now != shown_later => {
                 let (shown_lines, deadline) = shown[0].split_once('@').unwrap();
                 assert_eq!([shown_lines, &shown[1]], [lines, shown_later], "{case}");
                 assert_ne!(deadline, "0", "{case}");

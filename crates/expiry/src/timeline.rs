@@ -26,7 +26,7 @@ use super::records::{
 };
 use super::signs;
 use super::spell::{Spell, State, spells_of};
-use super::stamping::{latest_birth, lines};
+use super::stamping::{birth_to_join, latest_birth, lines};
 use super::{Clocks, Deadline, Moment, Taking};
 
 /// While nothing can be destroyed, a cart may expire again and again. It keeps the records of this many spells, and the
@@ -109,8 +109,8 @@ impl<'a> Timeline<'a> {
                 _ if spell.is_blank() => State::Idle,
                 // Even one that takes nothing here stays, for the lines that are out of sight.
                 Some(end) => {
-                    // A later deadline's writer was shown these, and was told that they would live.
-                    let renewed = union(later.iter().map(Spell::covered));
+                    // A later deadline's writer was shown these, or their twins, and was told that they would live.
+                    let renewed = self.row.and_twins(&union(later.iter().map(Spell::renewed)));
                     self.hide(&self.taken_by(spell, end).without(&renewed));
                     State::Over
                 }
@@ -187,7 +187,7 @@ impl<'a> Timeline<'a> {
             amended.extend((stamp.is_amended && !was_under_it(stamp)).then_some(span));
             if !is_for(stamp) && !has_joined(stamp) {
                 foreign.push(span);
-            } else if Deadline::At(stamp.made) <= sure_end {
+            } else if spell.is_in_time(stamp) {
                 in_time.push(span);
             }
         }
@@ -224,14 +224,22 @@ impl<'a> Timeline<'a> {
     /// The stamp of a line that is made at `now` or a little later, beside those that show and are `heeded`.
     pub(super) fn stamp(&self, now: Timestamp, is_heeded: impl Fn((Span, Stamp)) -> bool) -> Stamp {
         let made = now.max(self.last_end().map_or(now, just_after));
-        let joined = latest_birth(lines(self.left()).filter(|line| is_heeded(*line)));
-        let joined = joined.map(|born| born.max(self.rebirth()));
+        let joined = self.joined(is_heeded).map(|born| born.max(self.rebirth()));
         Stamp {
             made,
             born: Some(joined.unwrap_or_else(|| self.new_birth(made))),
             is_amended: false,
             name: None,
         }
+    }
+
+    /// The birth that a new line takes from those that show and are `heeded`.
+    pub(super) fn joined(&self, is_heeded: impl Fn((Span, Stamp)) -> bool) -> Option<Timestamp> {
+        let (heeded, running) = (
+            || lines(self.left()).filter(|it| is_heeded(*it)),
+            self.running(),
+        );
+        birth_to_join(heeded, |born| running.is_some_and(|it| it.is_for(born)))
     }
 
     /// A write that joins the cart which shows takes no earlier birth than this.
@@ -326,9 +334,18 @@ impl<'a> Timeline<'a> {
     /// The spell whose deadline a read shows, which is the one that is to take any of its lines. Only the latest string shows.
     fn running(&self) -> Option<&Spell> {
         let spell = self.spells.last().filter(|it| it.state == State::Running)?;
-        let is_for_latest = latest_birth(lines(self.left())).is_none_or(|born| spell.is_for(born));
-        let is_for_any = || self.has_line(|(_, it)| spell.is_for(it.born.unwrap_or(it.made)));
-        (is_for_latest || (!self.left().has_line(STRING_FIELD) && is_for_any())).then_some(spell)
+        let (left, strings) = (
+            self.left(),
+            self.left().only_fields([STRING_FIELD].into_iter()),
+        );
+        let is_string = |(dots, _): &(Span, Stamp)| strings.has_seen(*dots);
+        let latest_string = latest_birth(lines(left).filter(is_string));
+        let others = lines(left).filter(|it| !is_string(it));
+        let mut births = (others
+            .map(|(_, it)| it.born.unwrap_or(it.made))
+            .chain(latest_string))
+        .peekable();
+        (births.peek().is_none() || births.any(|born| spell.is_for(born))).then_some(spell)
     }
 
     /// The dots of the deadlines that ended by `time`, and of the other records about them.
@@ -399,6 +416,7 @@ impl<'a> Timeline<'a> {
             let end = spell.sure_end().time().filter(|_| !spell.is_blank());
             end.unwrap_or(Timestamp(u64::MAX))
         };
+        let running = self.running();
         let births =
             BTreeSet::from_iter(lines(self.left()).map(|(_, it)| it.born.unwrap_or(it.made)));
         Moment {
@@ -421,6 +439,9 @@ impl<'a> Timeline<'a> {
                 .map(Box::new),
             blank: births.is_empty().then(|| self.only_blank()).flatten(),
             rebirth: self.rebirth(),
+            births_with_a_deadline: Vec::from_iter(
+                (births.iter().copied()).filter(|born| running.is_some_and(|it| it.is_for(*born))),
+            ),
             shown: Some(Box::new((self.in_shown_lines(), Vec::from_iter(births)))),
             hidden: self.hidden.clone(),
             hidden_bytes: common(&self.row, &self.hidden).cart_bytes(),

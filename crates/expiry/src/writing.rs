@@ -10,7 +10,7 @@ use super::records::{
     is_involved,
 };
 use super::signs::settled;
-use super::stamping::{latest_birth, lines};
+use super::stamping::{birth_to_join, lines};
 use super::timeline::just_after;
 use super::{Clocks, Deadline};
 
@@ -29,7 +29,9 @@ pub struct Moment {
     pub(super) lapsed: Option<Timestamp>,
     /// The dots of the lines that the read showed, and their births.
     pub(super) shown: Option<Box<(Row, Vec<Timestamp>)>>,
-    /// Those that have expired.
+    /// Those of the births that the deadline which it showed is for, in order.
+    pub(super) births_with_a_deadline: Vec<Timestamp>,
+    /// The dots that have expired.
     pub(super) hidden: Row,
     /// That of a cart which a write begins.
     pub(super) new_birth: Timestamp,
@@ -116,8 +118,7 @@ impl Moment {
             true => Timestamp(0),
             false => now.max(self.agreed_before),
         };
-        let (covered, mut births) = self.shown.as_deref().cloned().unwrap_or_default();
-        births.retain(|born| *born >= born_before);
+        let (covered, births) = self.shown.as_deref().cloned().unwrap_or_default();
         let hidden = match &self.settled {
             Some(signs) => self.hidden.merge(signs),
             None => self.hidden.clone(),
@@ -149,7 +150,8 @@ impl Moment {
         let is_blank = |row: &Row| {
             lines(row).all(|it| it.1.born.is_none()) && row.ended().is_empty() && !is_involved(row)
         };
-        let joined = shown.and_then(|row| latest_birth(lines(row)));
+        let has_the_deadline = |born| self.births_with_a_deadline.binary_search(&born).is_ok();
+        let joined = shown.and_then(|row| birth_to_join(|| lines(row), has_the_deadline));
         let joined = joined.map(|born| born.max(self.rebirth));
         Some(Change::Stamp(Stamp {
             made: made.min(deadline.and_then(Deadline::time).unwrap_or(made)),
@@ -230,8 +232,7 @@ pub fn complete(
     let born = stamp
         .filter(|_| !made.is_empty())
         .map(|it| it.born.unwrap_or(it.made));
-    let is_news =
-        |born: &Timestamp| *born >= lifetime.born_before && !lifetime.births.contains(born);
+    let is_news = |born: &Timestamp| !lifetime.births.contains(born);
     lifetime.births.extend(born.filter(is_news));
     // No checkout out of sight can take a new line, and a write that drops the old deadlines itself renews none.
     if (lifetime.footing == Footing::FirstInAnOutage && !made.is_empty())
