@@ -12,6 +12,14 @@ use crate::encoding::{put, take};
 use crate::labels::{Kind, Label};
 use crate::{Lane, Row, Span};
 
+/// The ranks from this one on are those of tickets that `max` has given.
+const FIRST_RANK_OF_MERGES: u64 = 1 << 63;
+
+/// Whether a rank is that of a merge's view. No lowering changes such a view.
+pub(crate) fn is_of_a_merge(rank: u64) -> bool {
+    rank >= FIRST_RANK_OF_MERGES
+}
+
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, serde::Serialize)]
 pub(crate) struct View {
     /// The age of the latest lowering that has this view: one more than the highest rank that it read.
