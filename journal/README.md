@@ -117,9 +117,10 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Checkouts and moves](checkouts-and-moves.md): `take` leaves a record in its cart, and a merge's terms only leave a part of its graft unsent.
 - [Merging a guest's cart](merging-carts.md) (superseded): the merge first stored what it would move, so that a retry repeated exactly the same add.
 - [Grafts](grafts.md): a merged unit's dot is worked out from the guest's, so merges count once with no plan and no idempotency key.
-- [Correcting merges](correcting-merges.md): a merge is saved on both sides of a split and only hides the guest's lines, so that the sweep can take back what it should not have moved.
-- [An emptied guest gives nothing back](emptied-guests.md): a clear leaves shadows in the row, so a shop's tidying up never costs the shopper a line.
-- [Edits after a merge](edits-after-a-merge.md): a replica that has the move turns the edit back, and its entry spares the shopper's units. With the proof of what a split hides.
+- [Correcting merges](correcting-merges.md) (superseded): a merge is saved on both sides of a split and only hides the guest's lines, so that the sweep can take back what it should not have moved.
+- [An emptied guest gives nothing back](emptied-guests.md) (superseded): a clear leaves shadows in the row, so a shop's tidying up never costs the shopper a line.
+- [Edits after a merge](edits-after-a-merge.md) (superseded): a replica that has the move turns the edit back, and its entry spares the shopper's units. With the proof of what a split hides.
+- [A merge takes nothing back](taking-nothing-back.md): corrections guessed which came first, and a wrong guess lost a line. A merge now takes the tokens of the writes that it is to follow.
 - [Details that pile up](old-details.md) (withdrawn): a second write removed a line's oldest details, which let a clock choose what is kept.
 - [Listing keys](listing.md): a cursor is a partition and a position, so a scan can go on through any node while the ring changes.
 - [Writes that fit were refused as full](bug-refused-as-full.md): a rival's string and expired lines counted against them.
@@ -190,7 +191,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A retry with `expires_in` through a lagging owner made later adds expire](bug-retry-through-a-lagging-owner-expires-adds.md) (fixed): only its home was asked whether it was a retry.
 - [A unit that a removal could not see loses its line's details](bug-unseen-unit-loses-its-details.md) (fixed): the removal's date tells it from a new line. [So did an add just ahead of one](bug-add-beside-a-removal-loses-its-details.md) (fixed).
 - [A retried checkout left a line in no order and no cart](bug-retried-checkout-loses-a-line.md) (fixed): what only some attempts took is put back.
-- [Tidying a guest's cart took the shopper's line](bug-tidying-takes-a-line.md) (fixed, but for wrong clocks and two races): a removal now saves its time.
+- [Tidying a guest's cart took the shopper's line](bug-tidying-takes-a-line.md) (fixed): a removal saved its time, and now nothing is taken back.
 - [Clearing a guest took a nameless item from the shopper](bug-clear-takes-a-nameless-line.md) (fixed): the empty name was taken for an object's.
 - [A grown cluster confirmed a write on one disk](bug-grown-cluster-saves-on-one-disk.md) (fixed where nodes can write beside the cluster file).
 - [`RENAME` splits an add from its `expires_in`](bug-rename-splits-expires-in.md) (open).
@@ -320,10 +321,10 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An owner showed both attempts after fetching from a stand-in](bug-backfill-without-receipts.md) (fixed): no row travels without its receipts.
 - [A retry brought back an item that a read had shown among many](bug-many-attempts-shown-from-memory.md) (fixed): such a read waits for the disk.
 - [With an owner down, a login leaves lines with the guest](bug-login-leaves-lines-with-the-guest.md) (open): its answers now say so. Dropping them at the next login lost lines.
-- [A merge's retry took the next guest's line](bug-merge-retry-takes-a-later-line.md) (open): to give it back did more harm.
-- [A chain of merges kept a removed line](bug-second-merge-outruns-a-correction.md) (narrowed): a move from a split now stays open for 20 s longer.
-- [A line that was saved for later missed its removal](bug-saved-for-later-keeps-a-removed-line.md) (fixed): a move of some items no longer takes that for an emptying.
-- [A merge with `max` kept units that the guest had removed](bug-max-is-not-corrected.md) (fixed): a move now records what was not sent.
+- [A merge's retry took the next guest's line](bug-merge-retry-takes-a-later-line.md) (no store can avoid it): to give it back did more harm.
+- [A chain of merges kept a removed line](bug-second-merge-outruns-a-correction.md) (superseded): a move from a split now stays open for 20 s longer.
+- [A line that was saved for later missed its removal](bug-saved-for-later-keeps-a-removed-line.md) (superseded): a move of some items no longer takes that for an emptying.
+- [A merge with `max` kept units that the guest had removed](bug-max-is-not-corrected.md) (superseded): a move now records what was not sent.
 - [A login that was sent twice brought a retried add twice](bug-double-login-doubles-an-add.md) (fixed): an attempt now claims anew when a twin turns up.
 - [A merge with `max` left details that outlived their line](bug-max-leaves-details.md) (fixed): it now sends them only with a unit.
 - [A merge with a reused key got 200 and moved nothing](bug-reused-key-skips-a-merge.md) (fixed): it now gets 422.

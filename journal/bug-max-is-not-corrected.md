@@ -1,6 +1,6 @@
 # A merge with `max` kept units that the guest had removed
 
-*2027-01-09. Status: fixed. Found by a model's reading of this journal.*
+*2027-01-09. Status: superseded, since [a merge takes nothing back](taking-nothing-back.md). Found by a model's reading of this journal.*
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A merge's retry took the next guest's line
 
-*2027-01-09. Status: open. Found by independent testing by a model, which checked a record of clients' requests.*
+*2027-01-09. Status: no store can avoid it. Found by independent testing by a model, which checked a record of clients' requests.*
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A line that was saved for later missed its removal
 
-*2027-01-09. Status: fixed. Found by independent testing by a model, of carts.*
+*2027-01-09. Status: superseded, since [a merge takes nothing back](taking-nothing-back.md). Found by independent testing by a model, of carts.*
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A chain of merges kept a removed line
 
-*2027-01-09. Status: narrowed. Found by independent testing by a model, of carts.*
+*2027-01-09. Status: superseded, since [a merge takes nothing back](taking-nothing-back.md). Found by independent testing by a model, of carts.*
 
 ## How it showed
 

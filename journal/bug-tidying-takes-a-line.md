@@ -1,6 +1,6 @@
 # Tidying a guest's cart took the shopper's line
 
-*2027-01-09. Status: fixed, but for wrong clocks and two races. Found by independent testing by a model, of suspected losses.*
+*2027-01-09. Status: superseded, since [a merge takes nothing back](taking-nothing-back.md). Found by independent testing by a model, of suspected losses.*
 
 ## How it showed
 

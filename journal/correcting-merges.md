@@ -1,6 +1,6 @@
 # A merge is saved in a split, and corrected afterwards
 
-*2027-01-08. Status: current.*
+*2027-01-08. Status: superseded, since [a merge takes nothing back](taking-nothing-back.md).*
 
 **Decision.** A merge moves what it can see. It does not end the guest's dots, but saves a *move* beside them, which hides them and says where they went. If a write that the merge missed then ends
 or lowers them, the guest's row shows that, and the sweep takes those units back from the shopper. But [an emptied guest gives nothing back](emptied-guests.md). The rules are in `causal/src/moves.rs`.

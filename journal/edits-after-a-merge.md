@@ -1,6 +1,6 @@
 # An edit that meets a merge takes nothing from the shopper
 
-*2027-01-08. Status: current.*
+*2027-01-08. Status: superseded, since [a merge takes nothing back](taking-nothing-back.md).*
 
 **Decision.** A replica that has an open move does not store an edit which ends moved dots with its client's own context. It names the shopper's dots instead. The entry adds those to the delta, as hers for good, and saves it again.
 If the write has been answered already, nothing is added, and repair brings it to that replica. A correction also gives new units for any that corrections have taken too much. The rules are in `causal/src/moves.rs` and `moves/shortfall.rs`.
@@ -57,7 +57,7 @@ So every node is in the same state at both heals, and the runs end alike. Run 1 
 The same holds with a clear in place of the removal, and for a write with `w=1` whose messages are merely slow. So a store can only choose, for each kind of request, which run to fail.
 We fail run 2 for a removal that leaves other lines, since that is nearly always the guest's own. We fail run 1 for an emptying, since shops do that after every login, and a lost cart is worse than an extra one.
 
-This does not excuse [the other ways to get too much](../docs/known-issues.md#a-merge-in-a-split-can-leave-the-shopper-too-much), which more metadata could avoid.
+This does not excuse the other ways to get too much, which more metadata could avoid.
 
 An independent check found the proof sound, since no write can name the merge that it follows. It does not excuse the sweep's race above, where the merge is in reach.
 On real processes, none of 72 edits lost a line just after a heal, a restart or a pause of their home.

@@ -1,6 +1,6 @@
 # An emptied guest gives nothing back
 
-*2027-01-08. Status: current. Removals of single lines after a merge are now [spared](edits-after-a-merge.md).*
+*2027-01-08. Status: superseded, since [a merge takes nothing back](taking-nothing-back.md). Removals of single lines after a merge are now [spared](edits-after-a-merge.md).*
 
 **Decision.** Once a guest's cart has been emptied by writes that its merge did not know of, the shopper keeps every line of that merge which has ended in the guest's row. A clear, a `DEL`, the removal of the last line and an expiry
 all empty it. The row alone decides, so the order in which copies meet does not matter, and a replica does nothing but merge. The rule is `Moves::was_emptied` in `causal/src/moves.rs`.

@@ -14,7 +14,7 @@ use crate::own_writes::OwnWrites;
 use crate::store::{self, Failure, Store};
 
 /// A checked request to move the guest's lines into the cart.
-pub struct Merge(errand::Merge);
+pub struct Merge(Box<errand::Merge>);
 
 /// The outcome of a merge.
 pub struct Merged {
@@ -32,19 +32,21 @@ impl Merge {
         strict: bool,
         idempotency_key: Option<&[u8]>,
         terms: Terms,
+        after: Row,
     ) -> Result<Self, Wrong> {
         if cart == guest {
             return Err(Wrong::Syntax("a cart cannot be merged into itself".into()));
         }
         let idempotency_key = idempotency_key.map(check::idempotency_key).transpose()?;
-        Ok(Self(errand::Merge {
+        Ok(Self(Box::new(errand::Merge {
             cart,
             guest,
             w,
             strict,
             idempotency_key: idempotency_key.map(Vec::from),
             terms,
-        }))
+            after,
+        })))
     }
 
     pub async fn run(

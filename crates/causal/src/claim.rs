@@ -7,14 +7,15 @@
 //! 2. It reads again, saves the claim as accepted, and reads once more. At either read it gives up if another cart has a claim
 //!    on any of the dots that has a higher ballot, or that [may have gone ahead](Entry::may_have_gone_ahead).
 //! 3. It [grafts](Row::graft) the claimed lines into the shopper's cart.
-//! 4. It saves a [move](crate::moves) in the guest's, which hides them there, and ends the claim. The same write leaves a dead
-//!    dot as a **receipt** for the idempotency key.
+//! 4. It ends them in the guest's, and the claim too. The same write leaves the graft's dots dead there, which tells a move from a
+//!    removal, and a dead dot as a **receipt** for the idempotency key.
 //!
 //! The first two steps are those of Disk Paxos (Gafni and Lamport). Of two attempts that each save and then read, at least one sees
 //! the other. So no claim is accepted over one that has gone ahead, and the cart with the highest accepted claim can always finish.
 //!
-//! An attempt that stops leaves its claim, and the next one for that cart **settles** it: it moves what is still live,
-//! and takes back from the shopper what the guest has removed or replaced since, unless that [emptied](crate::emptied) the cart.
+//! An attempt that stops leaves its claim, and the next one for that cart **settles** it: it moves what is still live.
+//!
+//! **Nothing is taken back from the shopper.** A write to the guest's cart that an attempt did not see counts as later.
 //!
 //! Attempts on two sides of a split see none of each other's claims, and both go ahead. Otherwise every read must include all
 //! that was saved before it. `tests/merges.rs` tries every order of these steps, and `tests/split_merges.rs` adds the splits.
@@ -24,8 +25,9 @@ mod receiver;
 pub use receiver::Receiver;
 
 use crate::encoding::{Malformed, put, take};
+use crate::graft::derived_actor;
 use crate::labels::Kind;
-use crate::moves::{Move, Moves, Notes, among, meet, stubs};
+use crate::moves::{Moves, among, meet};
 use crate::row::{DEAD, Run};
 use crate::{Actor, Assignment, Dot, Line, Row, Span, Terms, Timestamp, is_item, item_detailed_by};
 
@@ -57,13 +59,11 @@ pub struct Attempt {
     is_in_doubt: bool,
     /// Its driver sets this once any of its reads or writes has been degraded.
     pub is_degraded: bool,
-    /// And this if an owner of the guest's cart was out of reach.
-    pub has_missed_an_owner: bool,
-    /// And this if every node saves the [dates](crate::Plan::dates) of removals.
-    pub are_removals_dated: bool,
     /// And this while it has time to claim anew for what the guest has added meanwhile.
     pub takes_latecomers: bool,
     pub terms: Terms,
+    /// The dots that its client knows to have ended, which a read may yet show.
+    pub known_ended: Row,
 }
 
 /// The latest claim that an attempt has made.
@@ -164,10 +164,9 @@ impl Attempt {
             spurned: Row::default(),
             is_in_doubt: false,
             is_degraded: false,
-            has_missed_an_owner: false,
-            are_removals_dated: false,
             takes_latecomers: false,
             terms: Terms::default(),
+            known_ended: Row::default(),
         }
     }
 
@@ -192,16 +191,19 @@ impl Attempt {
     }
 
     fn receipt_for_staying(&self, dots: &Row) -> Row {
-        let of_key = |it: Span| stubs("cartwheel stayed", &it.lane.0.to_le_bytes(), dots);
-        self.receipt.map(of_key).unwrap_or_default()
+        let Some(key) = self.receipt.map(|it| it.lane.0.to_le_bytes()) else {
+            return Row::default();
+        };
+        Row::killing(dots.spans().map(|span @ Span { lane, .. }| {
+            let actor = derived_actor("cartwheel stayed", &key, lane.actor().lane(0).0, None);
+            let lane = actor.lane(lane.number());
+            Span { lane, ..span }
+        }))
     }
 
-    /// The `clearing` of its last step, if what the terms left out of the graft has been sent after all.
-    pub fn having_sent_all(&self, clearing: Row) -> Row {
-        match Moves::of(&clearing).with_nothing_unsent(self.next_dot) {
-            Some(record) => clearing.before(&record).merge(&record),
-            None => clearing,
-        }
+    /// The lines and details that are live in `guest`, and that a `clearing` ends.
+    pub fn lines_ended_by(guest: &Row, clearing: &Row) -> Row {
+        among(&live_lines(guest, &Terms::default()), clearing)
     }
 
     /// The delta that takes the attempt's claim back, if it has one to take back. It must not be saved once a graft has been sent.
@@ -218,18 +220,12 @@ impl Attempt {
 
     /// `guest` must have been read after the attempt's last claim was saved. `hidden` has the expired dots, which the
     /// read shows as superseded. A renewal can bring those back, so they are left alone. Moved lines must not be hidden in it.
-    pub fn next(&mut self, guest: &Row, hidden: &Row, now: Timestamp) -> Step {
-        self.next_into(&Receiver::default(), guest, hidden, now)
+    pub fn next(&mut self, guest: &Row, hidden: &Row) -> Step {
+        self.next_into(&Receiver::default(), guest, hidden)
     }
 
     /// The same for a cart that is not new. It must have been read once the attempt [had claimed](Self::has_claimed).
-    pub fn next_into(
-        &mut self,
-        cart: &Receiver,
-        guest: &Row,
-        hidden: &Row,
-        now: Timestamp,
-    ) -> Step {
+    pub fn next_into(&mut self, cart: &Receiver, guest: &Row, hidden: &Row) -> Step {
         let (stored, guest) = (guest, &guest.merge(&Moves::of(guest).closing()));
         self.is_in_doubt = false;
         let all = Vec::from_iter(claims_in(guest));
@@ -254,10 +250,10 @@ impl Attempt {
                 self.is_in_doubt =
                     (cart.is_degraded || ours.len() == 1) && !self.doubtful(cart, lines).is_empty();
                 return (self.renewing(cart, lines, &ours))
-                    .unwrap_or_else(|| self.moving(cart, stored, lines, &ours, hidden, now));
+                    .unwrap_or_else(|| self.moving(cart, stored, lines, &ours, hidden));
             }
             None if lines.runs.is_empty() => {
-                return self.moving(cart, stored, lines, &ours, hidden, now);
+                return self.moving(cart, stored, lines, &ours, hidden);
             }
             None if ours.len() >= MOST_CLAIMS => Standing::Firm,
             None => {
@@ -274,7 +270,7 @@ impl Attempt {
 
     /// The live lines and details. After a merge with the same key has finished, only those that are half moved.
     fn wanted(&self, guest: &Row, ours: &[&Entry]) -> Row {
-        let lines = live_lines(guest, &self.terms);
+        let lines = live_lines(guest, &self.terms).before(&guest.and_twins(&self.known_ended));
         if self.receipt.is_none() || !guest.covers(&Row::killing(self.receipt)) {
             return lines;
         }
@@ -364,72 +360,48 @@ impl Attempt {
         lines: &Row,
         ours: &[&Entry],
         hidden: &Row,
-        now: Timestamp,
     ) -> Step {
-        let Claim { dots, brought, .. } = self.claim_on(lines);
-        let earlier = Moves::of(stored);
-        let guest = stored.merge(&earlier.closing());
-        let (dead, replaced) = (guest.dead(), replaced(stored).without(hidden));
-        let gone = dead.merge(&replaced).merge(&dots);
-        let moved = earlier.hidden().merge(&dots);
+        let earlier = Moves::of(stored).closing();
         let whole = lines.graft(&self.guest);
         let mut dropped = whole.dead();
-        // A correction beyond the split may be counting on a twin that another merge has brought.
+        // A merge beyond the split may have chosen the other way, and each would end what the other has brought.
         if self.is_degraded {
             let claimed = ours.iter().map(|it| it.claim.brought.clone());
             dropped = among(&dropped, &Row::merge_all(&mut Vec::from_iter(claimed)));
         }
         let unwanted = self.unwanted(cart, lines, ours, &whole);
-        let mut graft = vec![
-            whole.without(&whole.dead()).without(&unwanted),
-            dropped.clone(),
-        ];
-        // The read may have seen an earlier move that was never saved.
-        let mut clearing = vec![earlier.repeating()];
-        clearing.extend([self.withdrawal(), Row::killing(self.receipt)]);
-        clearing.extend(self.receipt_for_terms().map(Row::killing));
-        for Entry { dot, claim, .. } in ours.iter().filter(|it| gone.covers(&it.claim.dots)) {
-            // If a twin that it dropped has been moved, then that is what ended the twin that it brought.
-            if !meet(&claim.dropped, &dead) && !stored.was_emptied_of(&claim.dots) {
-                let surplus = claim.brought.without(&brought).without(&dead);
-                let surplus = surplus.without(&self.gone_on(cart, &dots, &surplus));
-                graft.push(surplus.without(&self.not_followed(claim, stored)));
-            }
-            clearing.extend([Row::killing([*dot]), claim.dots.without(&moved)]);
-        }
+        let graft = whole.without(&whole.dead()).without(&unwanted);
+
         let leaving = lines.before(&self.staying(cart, lines, ours));
         let staying = lines.before(&leaving);
-        let raising = self.raising(cart, &staying);
+        let mut clearing = vec![self.withdrawal(), Row::killing(self.receipt)];
+        clearing.extend(self.receipt_for_terms().map(Row::killing));
         clearing.push(self.receipt_for_staying(&staying));
-        for (lines, stays) in [(&leaving, false), (&raising, true)] {
-            if lines.runs.is_empty() {
-                continue;
-            }
-            let mut dot = self.next_dot.first();
-            dot.counter += u64::from(stays);
-            let record = Move::new(&self.guest, &self.shopper, lines, &earlier, now)
-                .dropping_only(&dropped)
-                .with(Notes {
-                    is_partial: self.terms.items.is_some() && self.are_removals_dated,
-                    has_missed_an_owner: self.has_missed_an_owner,
-                    is_on_majority: !self.is_degraded,
-                    prolongs: false,
-                    stays,
-                    unsent: self.terms.outnumbered(&whole, lines, &cart.shown),
-                });
-            // The lines go with it, since a copy that lacked one would take it for removed.
-            clearing.extend([record.at(dot.span()), lines.clone()]);
+        let gone = [
+            stored.dead(),
+            replaced(stored).without(hidden),
+            lines.seen(),
+        ];
+        let gone = gone.iter().fold(earlier.clone(), |all, it| all.merge(it));
+        for Entry { dot, claim, .. } in ours.iter().filter(|it| gone.covers(&it.claim.dots)) {
+            clearing.extend([Row::killing([*dot]), claim.dots.without(lines)]);
+        }
+        if !leaving.runs.is_empty() {
             // What was superseded in these lines still has their names.
             let fields = leaving.lines().map(|line| line.field);
             clearing.push(stored.only_fields(fields).ended().without(hidden));
-            clearing.extend(earlier.are_too_many().then(|| earlier.closing()));
+            clearing.extend([
+                stored.ending_of(&leaving),
+                leaving.graft(&self.guest).seen(),
+            ]);
         }
+        clearing.push(earlier);
         // The ends that it repeats may be an emptying's.
         if clearing.iter().any(|part| !part.is_empty()) {
             clearing.push(stored.shadows());
         }
         Step::Move {
-            graft: Row::merge_all(&mut graft),
+            graft: graft.merge(&dropped),
             clearing: Row::merge_all(&mut clearing),
         }
     }

@@ -1,7 +1,7 @@
 //! What tells the emptying of a cart from the removal of some of its lines. Both end the same dots.
 //!
-//! A shop may clear a guest's cart after the login, through nodes that have not heard of the merge. That must
-//! [take nothing back](crate::moves) from the shopper. So a write that empties a cart also ends the **shadows** of the items' dots
+//! Replicas need to know, since an emptying drops the cart's deadline, and so do the [moves](crate::moves) of release 0.3.0.
+//! So a write that empties a cart also ends the **shadows** of the items' dots
 //! that it ends. A shadow has its dot's counter, in a lane that no actor has, and is never live. Shadows merge like any dead dots.
 //!
 //! ```text

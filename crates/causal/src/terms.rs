@@ -1,7 +1,7 @@
 //! Which lines a merge moves, and what becomes of those that both carts have.
 //!
 //! The guest's row keeps its books as if every line that is moved were [grafted](Row::graft) whole. The terms only leave a part of that
-//! graft unsent. To take back a dot that the shopper never got changes nothing.
+//! graft unsent.
 
 use std::collections::BTreeSet;
 
@@ -70,14 +70,6 @@ impl Terms {
     /// Whether the graft must be [fitted](Self::fit).
     pub fn depend_on_the_shopper(&self) -> bool {
         self.takes_larger || !self.plain.is_empty()
-    }
-
-    /// The units of a graft that `max` does not send, as dead.
-    pub(crate) fn outnumbered(&self, graft: &Row, guest: &Row, shopper: &Row) -> Row {
-        match self.takes_larger {
-            true => Row::killing(graft.live_spans()).without(&self.fit(graft, guest, shopper)),
-            false => Row::default(),
-        }
     }
 
     /// What to save of a graft, given both carts as they were read. An earlier attempt may have saved some of it in the shopper's.

@@ -6,18 +6,17 @@ mod cart;
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use cartwheel_causal::{Attempt, Change, Moves, Receiver, Row, Span, Step, Timestamp, Value};
+use cartwheel_causal::{Attempt, Change, Receiver, Row, Span, Step, Value};
 
 use self::cart::{Cart, add, remove, set};
 
 const GUEST: &[u8] = b"guest";
-const NOW: Timestamp = Timestamp(1);
 const ADA: usize = 0;
 const BOB: usize = 1;
 
 fn read(cart: &Row) -> Receiver {
     Receiver {
-        shown: cart.hiding_moves().into_owned(),
+        shown: cart.clone(),
         ..Receiver::default()
     }
 }
@@ -27,9 +26,9 @@ fn read(cart: &Row) -> Receiver {
 enum Next {
     Read,
     Claim(Row),
-    Graft(Row, Row),
-    /// And how many mugs its graft brought.
-    Clear(Row, u64),
+    /// And whether an edit was still to come.
+    Graft(Row, Row, bool),
+    Clear(Row),
     Withdraw,
     Ended,
 }
@@ -49,8 +48,8 @@ struct World {
     logins: Vec<Login>,
     /// The guest's edits that are yet to come, the last first.
     edits: Vec<Change>,
-    /// The most mugs that an attempt has moved and answered for.
-    confirmed_mugs: u64,
+    /// An attempt has saved a graft that it had worked out before the guest's last edit.
+    has_overtaken: bool,
     /// The lines that the guest first wrote after an attempt had been answered.
     late: Vec<Vec<u8>>,
     is_answered: bool,
@@ -67,7 +66,7 @@ impl World {
     fn write(&mut self, actor: u64, changes: &[Change]) {
         let mut cart = Cart::default();
         cart.row = self.guest.clone();
-        let delta = cart.write(actor, &self.guest.hiding_moves(), changes);
+        let delta = cart.write(actor, &self.guest, changes);
         self.guest = self.guest.merge(&delta);
     }
 
@@ -88,23 +87,25 @@ impl World {
         login.next = match &login.next {
             Next::Read => match login
                 .attempt
-                .next_into(&read(shopper), guest, &Row::default(), NOW)
+                .next_into(&read(shopper), guest, &Row::default())
             {
                 Step::Claim(claim) => Next::Claim(claim),
-                Step::Move { graft, clearing } => Next::Graft(graft, clearing),
+                Step::Move { graft, clearing } => {
+                    Next::Graft(graft, clearing, !self.edits.is_empty())
+                }
                 Step::Yield => Next::Withdraw,
             },
             Next::Claim(claim) => {
                 *guest = guest.merge(claim);
                 Next::Read
             }
-            Next::Graft(graft, clearing) => {
+            Next::Graft(graft, clearing, is_first) => {
+                self.has_overtaken |= is_first;
                 *shopper = shopper.merge(graft);
-                Next::Clear(clearing.clone(), graft.quantity(b"mug"))
+                Next::Clear(clearing.clone())
             }
-            Next::Clear(clearing, mugs) => {
+            Next::Clear(clearing) => {
                 *guest = guest.merge(clearing);
-                self.confirmed_mugs = self.confirmed_mugs.max(*mugs);
                 self.is_answered = true;
                 Next::Ended
             }
@@ -131,15 +132,22 @@ impl World {
         }
     }
 
-    /// The world after each login has been retried and corrected. One may have to wait for another's retry, so there are two rounds.
+    /// An attempt that has worked out its graft, and stops before or after it saves that.
+    fn merge_and_stop(&mut self, saves_graft: bool) {
+        let login = self.begin(ADA, None);
+        while !matches!(self.logins[login].next, Next::Graft(..)) {
+            self.step(login);
+        }
+        if saves_graft {
+            self.step(login);
+        }
+    }
+
+    /// The world after each login has been retried. One may have to wait for another's retry, so there are two rounds.
     fn retried(&self) -> Self {
         let mut world = self.clone();
         for login in self.logins.iter().chain(&self.logins) {
             world.merge(login.shopper, login.key);
-        }
-        for correction in Moves::of(&world.guest).corrections() {
-            let shopper = &mut world.shoppers[usize::from(correction.cart[0])];
-            *shopper = shopper.merge(&correction.taking);
         }
         world.logins = Vec::new();
         world
@@ -206,15 +214,15 @@ fn whatever_the_guest_does_meanwhile_each_line_ends_up_once_in_one_cart() {
                     assert_eq!(notes.count() as u64, after.moved("pen"), "{before:#?}");
                     assert!(after.moved("pen") <= 1, "{before:#?}");
                     assert_eq!(after.moved("pen"), 1, "{before:#?}");
-                    assert_eq!(after.guest.hiding_moves().lines().count(), 0, "{before:#?}");
+                    assert_eq!(after.guest.lines().count(), 0, "{before:#?}");
                     // An edit that a merge overtook is an edit of the emptied cart.
                     let overtaken = if is_set { 2 + mugs } else { 2 };
-                    let allowed = match (before.edits.is_empty(), before.confirmed_mugs) {
-                        (false, _) => [2, 2],
-                        (true, 0) => [mugs, mugs],
-                        (true, _) => [mugs, overtaken],
+                    let due = match (before.edits.is_empty(), before.has_overtaken) {
+                        (false, _) => 2,
+                        (true, false) => mugs,
+                        (true, true) => overtaken,
                     };
-                    assert!(allowed.contains(&after.moved("mug")), "{before:#?}");
+                    assert_eq!(after.moved("mug"), due, "{before:#?}");
                 });
             }
         }
@@ -229,7 +237,7 @@ fn no_attempt_takes_back_what_another_has_moved() {
     world.explore(|before, after| {
         let mugs = 3 - before.edits.len() as u64;
         assert_eq!(after.moved("mug"), mugs, "{before:#?}");
-        assert_eq!(after.guest.hiding_moves().lines().count(), 0, "{before:#?}");
+        assert_eq!(after.guest.lines().count(), 0, "{before:#?}");
     });
 }
 
@@ -241,10 +249,10 @@ fn attempts_with_one_key_leave_what_was_added_after_one_of_them_was_answered() {
         (0..2).for_each(|_| _ = world.begin(ADA, Some(b"login")));
         world.explore(|before, after| {
             for item in &before.late {
-                assert_eq!(after.guest.hiding_moves().quantity(item), 1, "{before:#?}");
+                assert_eq!(after.guest.quantity(item), 1, "{before:#?}");
             }
             for item in ["pen", "tea"].iter().take(2 - before.edits.len()) {
-                let left = after.guest.hiding_moves().quantity(item.as_bytes());
+                let left = after.guest.quantity(item.as_bytes());
                 assert_eq!(after.moved(item) + left, 1, "{before:#?}");
             }
             assert_eq!(after.moved("mug"), 2 * start.len() as u64, "{before:#?}");
@@ -277,7 +285,6 @@ fn twins_count_once_whichever_of_them_an_attempt_has_read() {
     }
 }
 
-/// No correction has run yet, and a checkout may come before one does.
 #[test]
 fn attempts_that_have_each_claimed_another_twin_bring_one() {
     let twins = [1, 2].map(|actor| Cart::default().write(actor, &Row::default(), &[add("mug", 2)]));
@@ -296,19 +303,20 @@ fn attempts_that_have_each_claimed_another_twin_bring_one() {
     assert_eq!(world.moved("mug"), 2);
 }
 
+/// Each quantity that was grafted stays, and the next counts as later.
 #[test]
 fn attempts_that_keep_failing_leave_few_claims_and_are_all_settled() {
-    let mut world = World::with_guest(&[]);
-    for mugs in 1..100 {
-        world.write(2, &[set("mug", mugs)]);
-        world.merge_halfway(ADA);
-        assert!(world.guest.live_spans().count() <= 1 + 32);
+    for (saves_graft, due) in [(false, 99), (true, 99 * 100 / 2)] {
+        let mut world = World::with_guest(&[]);
+        for mugs in 1..100 {
+            world.write(2, &[set("mug", mugs)]);
+            world.merge_and_stop(saves_graft);
+            assert!(world.guest.live_spans().count() <= 1 + 32);
+        }
+        world.merge(ADA, None);
+        assert_eq!(world.moved("mug"), due);
+        assert_eq!(world.guest.lines().count(), 0);
     }
-    world.merge(ADA, None);
-    let mut ada = Cart::default();
-    ada.row = world.shoppers[ADA].clone();
-    assert_eq!(ada.mugs(), Some(Value::Number(99)));
-    assert_eq!(world.guest.hiding_moves().lines().count(), 0);
 }
 
 #[test]
@@ -319,7 +327,7 @@ fn a_lowering_that_an_attempt_reads_after_its_claim_is_heeded() {
         Row::default(),
     );
     for left in [4, 3] {
-        let Step::Claim(claim) = attempt.next(&world.guest, &nothing, NOW) else {
+        let Step::Claim(claim) = attempt.next(&world.guest, &nothing) else {
             panic!("{left} mugs and one more are to be claimed");
         };
         world.guest = world.guest.merge(&claim);
@@ -327,7 +335,7 @@ fn a_lowering_that_an_attempt_reads_after_its_claim_is_heeded() {
         world.write(2, &[lowering.unwrap().change]);
     }
     let graft = loop {
-        match attempt.next(&world.guest, &nothing, NOW) {
+        match attempt.next(&world.guest, &nothing) {
             Step::Claim(claim) => world.guest = world.guest.merge(&claim),
             Step::Move { graft, .. } => break graft,
             Step::Yield => panic!("there is no rival"),
@@ -336,54 +344,86 @@ fn a_lowering_that_an_attempt_reads_after_its_claim_is_heeded() {
     assert_eq!(graft.quantity(b"mug"), 3);
 }
 
-/// Every history of five steps, in each of which the guest edits or an attempt stops after its graft.
-#[test]
-fn a_merge_that_is_retried_after_lowerings_brings_what_the_guest_has_left() {
-    for start in [add("mug", 4), set("mug", 4)] {
-        for history in 0..7u32.pow(5) {
-            let mut world = World::with_guest(std::slice::from_ref(&start));
-            world.merge_halfway(ADA);
-            let steps = [0, 1, 2, 3, 4].map(|place| history / 7u32.pow(place) % 7);
-            for step in steps {
-                let lower = |by| world.guest.lowering(&Default::default(), b"mug", by);
-                match step {
-                    0 => world.merge_halfway(ADA),
-                    1..4 => world.write(step.into(), &[lower(2 * step - 1).unwrap().change]),
-                    4 => world.write(2, &[set("mug", 3)]),
-                    _ => world.write(u64::from(step) - 3, &[add("mug", step - 4)]),
-                }
+/// Plays the `steps`, of which 0 is an attempt that stops, and merges. Gives what the guest had left, what the shopper then has,
+/// and the sum of the negative quantities that the stopped attempts may have brought her.
+fn stop_edit_and_merge(
+    mut world: World,
+    saves_graft: bool,
+    steps: &[u32],
+    edit: impl Fn(&mut World, u32),
+) -> ([Option<i128>; 2], i128) {
+    let mugs = |cart: &Row| cart.line(b"mug").and_then(|line| line.sum());
+    let (mut given, mut debts) = (Row::default(), 0);
+    for &step in steps {
+        match step {
+            0 => {
+                world.merge_and_stop(saves_graft);
+                debts += mugs(&world.guest).map_or(0, |it| it.min(0) * i128::from(saves_graft));
             }
-            let left = world.guest.quantity(b"mug");
-            world.merge(ADA, None);
-            let moved = world.shoppers[ADA].quantity(b"mug");
-            assert_eq!(moved, left, "{start:?} {steps:?}");
-            assert_eq!(
-                world.guest.hiding_moves().lines().count(),
-                0,
-                "{start:?} {steps:?}"
+            _ => edit(&mut world, step),
+        }
+        given = given.merge(&Row::killing(world.shoppers[ADA].live_spans()));
+    }
+    let left = mugs(&world.guest);
+    world.merge(ADA, None);
+    assert_eq!(world.guest.lines().count(), 0, "{steps:?}");
+    let kept = Row::killing(world.shoppers[ADA].live_spans());
+    assert!(kept.covers(&given), "a dot was taken back: {steps:?}");
+    ([left, mugs(&world.shoppers[ADA])], debts)
+}
+
+/// Every history of five steps, in each of which the guest edits or an attempt stops.
+#[test]
+fn a_merge_that_is_retried_after_lowerings_brings_what_the_guest_has_left_and_takes_nothing_back() {
+    for (start, saves_graft) in [add("mug", 4), set("mug", 4)]
+        .iter()
+        .flat_map(|it| [(it, false), (it, true)])
+    {
+        for history in 0..7u32.pow(5) {
+            let world = World::with_guest(std::slice::from_ref(start));
+            let steps = [5, 0, 1, 2, 3, 4].map(|place| history / 7u32.pow(place) % 7);
+            let ([left, moved], debts) =
+                stop_edit_and_merge(world, saves_graft, &steps, |world, step| {
+                    let lower = |by| world.guest.lowering(&Default::default(), b"mug", by);
+                    match step {
+                        1..4 => world.write(step.into(), &[lower(2 * step - 1).unwrap().change]),
+                        4 => world.write(2, &[set("mug", 3)]),
+                        _ => world.write(u64::from(step) - 3, &[add("mug", step - 4)]),
+                    }
+                });
+            let added = steps.iter().map(|it| [0, 0, 0, 0, 3, 1, 2][*it as usize]);
+            let most = if saves_graft {
+                Some(4 + added.sum::<i128>())
+            } else {
+                left
+            };
+            assert!(
+                (left.map(|it| it + debts)..=most).contains(&moved),
+                "{start:?} {steps:?}: {moved:?} for {left:?}"
             );
         }
     }
 }
 
-/// Attempts that paid for the negative number with units chose different ones, and each took back what the other had brought.
 #[test]
 fn a_merge_that_is_retried_brings_what_is_left_of_a_line_that_was_set_below_zero() {
-    for history in 0..4u32.pow(6) {
-        let mut world = World::with_guest(&[set("mug", -1)]);
+    for (history, saves_graft) in (0..4u32.pow(6)).flat_map(|it| [(it, false), (it, true)]) {
+        let world = World::with_guest(&[set("mug", -1)]);
         let steps = [0, 1, 2, 3, 4, 5].map(|place| history / 4u32.pow(place) % 4);
-        for step in steps {
+        let ([left, moved], _) = stop_edit_and_merge(world, saves_graft, &steps, |world, step| {
             let lowering = world.guest.lowering(&Default::default(), b"mug", 1);
             match step {
-                0 => world.merge_halfway(ADA),
                 1 => world.write(1, &[lowering.unwrap().change]),
                 _ => world.write(u64::from(step) - 1, &[add("mug", 5 - step)]),
             }
-        }
-        let left = world.guest.line(b"mug").map(|line| line.sum());
-        world.merge(ADA, None);
-        let moved = world.shoppers[ADA].line(b"mug").map(|line| line.sum());
-        assert_eq!(moved, left, "{steps:?}");
+        });
+        // A lowering counts for nothing if its unit had been grafted.
+        let idle = steps.iter().filter(|it| saves_graft && **it == 1).count();
+        let most = left.map(|it| it + idle as i128);
+        assert!(
+            (left..=most).contains(&moved),
+            "{steps:?}: {moved:?} for {left:?}"
+        );
     }
 }
 
@@ -398,12 +438,12 @@ fn a_line_that_is_hidden_by_expiry_is_neither_ended_nor_taken_back() {
     let mut attempt = Attempt::new(&[ADA as u8], GUEST, None, 7 << 40);
     let mut read = stored.merge(&hidden);
     for _ in ["proposed", "accepted"] {
-        let Step::Claim(claim) = attempt.next(&read, &hidden.seen(), NOW) else {
+        let Step::Claim(claim) = attempt.next(&read, &hidden.seen()) else {
             panic!("the pen is to be claimed");
         };
         read = read.merge(&claim);
     }
-    let Step::Move { graft, clearing } = attempt.next(&read, &hidden.seen(), NOW) else {
+    let Step::Move { graft, clearing } = attempt.next(&read, &hidden.seen()) else {
         panic!("the pen is to be moved");
     };
     assert_eq!(graft.lines().count(), 1);
@@ -420,7 +460,7 @@ fn a_hidden_line_is_not_taken_back_when_the_guest_adds_the_same_item_again() {
     world.write(2, &[add("mug", 1)]);
     let mut attempt = Attempt::new(&[ADA as u8], GUEST, None, 7 << 40);
     let (graft, clearing) = loop {
-        match attempt.next(&world.guest.superseding_each(&hidden), &hidden, NOW) {
+        match attempt.next(&world.guest.superseding_each(&hidden), &hidden) {
             Step::Claim(claim) => world.guest = world.guest.merge(&claim),
             Step::Move { graft, clearing } => break (graft, clearing),
             Step::Yield => panic!("there is no other cart"),
@@ -434,7 +474,7 @@ fn a_hidden_line_is_not_taken_back_when_the_guest_adds_the_same_item_again() {
 
 /// The first attempt has read one twin of a retried add. The guest then edits the line, having seen that twin or both.
 #[test]
-fn an_edit_of_twins_is_followed_whichever_of_them_an_attempt_has_read() {
+fn an_edit_of_twins_is_followed_unless_an_attempt_has_grafted_either() {
     let twins = [1, 3].map(|actor| Cart::default().write(actor, &Row::default(), &[add("mug", 2)]));
     let spans = twins
         .each_ref()
@@ -444,19 +484,22 @@ fn an_edit_of_twins_is_followed_whichever_of_them_an_attempt_has_read() {
         .merge(&Row::aliasing(&[&spans[0], &spans[1]]));
     for edit in [remove("mug"), set("mug", 3), add("mug", 1)] {
         for twin in &twins {
-            for (has_seen_both, second_stops) in [(false, false), (true, false), (true, true)] {
+            let stories = [(false, false), (true, false), (true, true)];
+            for ((has_seen_both, second_stops), saves_graft) in
+                stories.into_iter().flat_map(|it| [(it, false), (it, true)])
+            {
                 let mut world = World {
                     guest: twin.clone(),
                     ..World::default()
                 };
                 // So the removal does not empty the cart.
                 world.write(2, &[add("pen", 1)]);
-                world.merge_halfway(ADA);
+                world.merge_and_stop(saves_graft);
                 if has_seen_both {
                     world.guest = world.guest.merge(&both);
                 }
                 if second_stops {
-                    world.merge_halfway(ADA);
+                    world.merge_and_stop(saves_graft);
                 }
                 world.logins.iter_mut().for_each(|it| it.next = Next::Ended);
                 world.write(2, std::slice::from_ref(&edit));
@@ -467,9 +510,11 @@ fn an_edit_of_twins_is_followed_whichever_of_them_an_attempt_has_read() {
                     Some(Value::Number(mugs)) => mugs as u64,
                     _ => 0,
                 };
+                let stay = saves_graft && !matches!(edit, Change::Add { .. });
+                let mugs = mugs + 2 * u64::from(stay);
                 world.begin(ADA, None);
                 world.explore(|before, after| {
-                    let story = (&edit, has_seen_both, second_stops);
+                    let story = (&edit, has_seen_both, second_stops, saves_graft);
                     assert_eq!(after.moved("mug"), mugs, "{story:?} {before:#?}");
                 });
             }
@@ -497,7 +542,7 @@ fn of_three_attempts_for_two_shoppers_one_moves_each_unit() {
         world.explore(|before, after| {
             let mugs = 3 - before.edits.len() as u64;
             assert_eq!(after.moved("mug"), mugs, "{before:#?}");
-            assert_eq!(after.guest.hiding_moves().lines().count(), 0, "{before:#?}");
+            assert_eq!(after.guest.lines().count(), 0, "{before:#?}");
         });
     }
 }
@@ -528,7 +573,7 @@ fn a_rival_that_was_outbid_stays_so_after_any_number_of_failed_attempts() {
     }
     let after = world.retried();
     assert_eq!(
-        after.guest.hiding_moves().lines().count(),
+        after.guest.lines().count(),
         0,
         "the merge cannot be finished"
     );
@@ -572,7 +617,7 @@ fn a_new_merge_brings_a_line_whose_first_copy_was_removed() {
     let mut world = with_the_copy_removed();
     world.merge(ADA, Some(b"again"));
     assert_eq!([world.moved("mug"), world.moved("pen")], [2, 1]);
-    assert_eq!(world.guest.hiding_moves().lines().count(), 0);
+    assert_eq!(world.guest.lines().count(), 0);
 }
 
 #[test]
@@ -580,10 +625,7 @@ fn a_retry_leaves_a_line_whose_first_copy_was_removed() {
     let mut world = with_the_copy_removed();
     world.merge(ADA, None);
     assert_eq!([world.moved("mug"), world.moved("pen")], [0, 1]);
-    assert_eq!(
-        Vec::from_iter(world.guest.hiding_moves().items()),
-        [(&b"mug"[..], 2)]
-    );
+    assert_eq!(Vec::from_iter(world.guest.items()), [(&b"mug"[..], 2)]);
 }
 
 #[test]
@@ -591,7 +633,7 @@ fn a_retry_brings_no_new_unit_of_a_line_that_it_leaves() {
     let mut world = with_the_copy_removed();
     world.write(2, &[add("mug", 5)]);
     world.merge(ADA, None);
-    let left = world.guest.hiding_moves().quantity(b"mug");
+    let left = world.guest.quantity(b"mug");
     assert_eq!(world.moved("mug") + left, 7);
 }
 
@@ -619,17 +661,14 @@ fn max_does_not_rely_on_a_line_that_may_have_left_the_receiving_cart() {
         let mut attempt = Attempt::new(&[ADA as u8], GUEST, None, 7 << 40);
         attempt.terms.takes_larger = true;
         let clearing = loop {
-            match attempt.next_into(&cart, &guest, &Row::default(), NOW) {
+            match attempt.next_into(&cart, &guest, &Row::default()) {
                 Step::Claim(claim) => guest = guest.merge(&claim),
                 Step::Move { clearing, .. } => break clearing,
                 Step::Yield => panic!("there is no rival"),
             }
         };
         let guest = guest.merge(&clearing);
-        assert_eq!(
-            Vec::from_iter(guest.hiding_moves().items()),
-            [(&b"mug"[..], 2)]
-        );
+        assert_eq!(Vec::from_iter(guest.items()), [(&b"mug"[..], 2)]);
     }
 }
 
@@ -667,9 +706,8 @@ impl World {
         let key = to.map_or(GUEST.to_vec(), |it| vec![it as u8]);
         let mut attempt = Attempt::new(&key, &[from as u8], Some(b"on"), 9 << 40);
         attempt.terms.items = Some([b"mug"[..].into()].into());
-        attempt.are_removals_dated = true;
-        while self.shoppers[from].hiding_moves().has_line(b"mug") {
-            let delta = match attempt.next(&self.shoppers[from], &Row::default(), NOW) {
+        while self.shoppers[from].has_line(b"mug") {
+            let delta = match attempt.next(&self.shoppers[from], &Row::default()) {
                 Step::Claim(claim) => claim,
                 Step::Move { graft, clearing } => {
                     let cart = to.map_or(&mut self.guest, |it| &mut self.shoppers[it]);
@@ -696,10 +734,8 @@ fn a_half_moved_line_outlasts_a_move_back_a_decrement_and_a_new_move() {
         let lowering = world.guest.lowering(&Default::default(), b"mug", 2);
         world.write(9, &[lowering.unwrap().change]);
         world.merge(ADA, Some(b"again"));
-        let mugs =
-            [&world.guest, &world.shoppers[ADA]].map(|it| it.hiding_moves().quantity(b"mug"));
+        let mugs = [&world.guest, &world.shoppers[ADA]].map(|it| it.quantity(b"mug"));
         assert_eq!(mugs, [0, 2]);
-        assert_eq!(Moves::of(&world.shoppers[ADA]).corrections(), []);
     }
 }
 
@@ -712,7 +748,7 @@ fn a_copy_that_was_lowered_to_nothing_counts_as_removed() {
         let lowering = ada.lowering(&Default::default(), b"mug", 2).unwrap();
         *ada = ada.merge(&Cart::default().write(3, ada, &[lowering.change]));
         world.merge(ADA, key);
-        let left = world.guest.hiding_moves().quantity(b"mug");
+        let left = world.guest.quantity(b"mug");
         assert_eq!([left, world.moved("mug")], mugs);
     }
 }
@@ -737,8 +773,8 @@ fn a_line_that_was_lowered_before_it_was_half_moved_moves_once() {
             _ => world.move_on(ADA, (story == 1).then_some(BOB)),
         }
         world.merge(ADA, Some(b"again"));
-        let left = world.guest.hiding_moves().quantity(b"mug");
-        let [ada, bob] = world.shoppers.map(|it| it.hiding_moves().quantity(b"mug"));
+        let left = world.guest.quantity(b"mug");
+        let [ada, bob] = world.shoppers.map(|it| it.quantity(b"mug"));
         assert_eq!([left, ada + bob], [0, mugs], "{story}");
     }
 }

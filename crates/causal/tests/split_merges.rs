@@ -1,4 +1,4 @@
-//! A model of merges in a split, on real rows. Three sides edit a guest's cart, merge it, correct what they can and hear from
+//! A model of merges in a split, on real rows. Three sides edit a guest's cart, merge it and hear from
 //! each other, at random. In the end all is healed, nobody merges again, and the carts are compared with a ledger that knows no dots.
 
 mod cart;
@@ -6,8 +6,8 @@ mod cart;
 use std::collections::BTreeSet;
 
 use cartwheel_causal::{
-    Allocation, Attempt, Change, Context, Moves, Plan, Receiver, Row, Span, Step, Terms, Timestamp,
-    Value, details_of,
+    Allocation, Attempt, Change, Context, Plan, Receiver, Row, Span, Step, Terms, Timestamp, Value,
+    details_of,
 };
 use proptest::prelude::*;
 
@@ -15,8 +15,6 @@ use self::cart::{Cart, add, remove, set};
 
 const SIDES: usize = 3;
 const ITEMS: [&str; 3] = ["mug", "hat", "pen"];
-/// No edit names this item.
-const PEN: usize = 2;
 const ADA: usize = 0;
 const BOB: usize = 1;
 
@@ -35,11 +33,13 @@ struct World {
     logins: u64,
     /// The side whose merges are not degraded.
     large_side: Option<usize>,
+    /// Each merge gets the tokens of all the guest's writes.
+    passes_tokens: bool,
 }
 
 impl Side {
     fn shown(&self) -> Row {
-        self.guest.hiding_moves().into_owned()
+        self.guest.clone()
     }
 
     fn store(&mut self, copy: &Row) {
@@ -47,17 +47,6 @@ impl Side {
         assert!(!had_collision);
         self.guest =
             Row::decode(&merged.burying_idle_lowerings().burying_traces().encode()).unwrap();
-    }
-
-    fn correct(&mut self, crashes_halfway: bool) {
-        for correction in Moves::of(&self.guest).corrections() {
-            self.store(&correction.chosen);
-            let shopper = &mut self.shoppers[usize::from(correction.cart[0])];
-            *shopper = shopper.merge(&correction.taking);
-            if !crashes_halfway {
-                self.store(&correction.taken);
-            }
-        }
     }
 }
 
@@ -78,12 +67,9 @@ impl World {
         let mut cart = Cart::default();
         cart.row = self.sides[side].guest.clone();
         let delta = cart.write(side as u64 + 1, seen, changes);
-        if !changes.contains(&Change::Clear) {
-            let spared = Moves::of(&self.sides[side].guest).sparing(&delta);
-            self.sides[side].store(&spared);
-        }
         self.sides[side].store(&delta);
-        self.unmerged = self.unmerged.merge(&delta);
+        // A write repeats the ends that it has seen, and some of those are a merge's.
+        self.unmerged = self.unmerged.merge(&delta.without(&seen.dead()));
         delta
     }
 
@@ -105,20 +91,19 @@ impl World {
 
     fn merge(&mut self, side: usize, shopper: usize) {
         self.merge_on(side, shopper, Terms::default(), &Receiver::default());
-        assert_eq!(self.sides[side].shown().lines().count(), 0);
+        assert!(self.passes_tokens || self.sides[side].shown().lines().count() == 0);
     }
 
     fn merge_on(&mut self, side: usize, shopper: usize, terms: Terms, cart: &Receiver) {
         self.logins += 1;
         let mut attempt = Attempt::new(&[shopper as u8], b"guest", None, self.logins << 40);
-        (
-            attempt.is_degraded,
-            attempt.are_removals_dated,
-            attempt.terms,
-        ) = (self.large_side != Some(side), true, terms);
+        (attempt.is_degraded, attempt.terms) = (self.large_side != Some(side), terms);
+        if self.passes_tokens {
+            attempt.known_ended = self.unmerged.nameless().ended();
+        }
         let side = &mut self.sides[side];
         loop {
-            match attempt.next_into(cart, &side.guest, &Row::default(), Timestamp(self.logins)) {
+            match attempt.next_into(cart, &side.guest, &Row::default()) {
                 Step::Claim(claim) => side.store(&claim),
                 Step::Yield => panic!("no other attempt is under way"),
                 Step::Move { graft, clearing } => {
@@ -143,20 +128,9 @@ impl World {
         (1..SIDES).for_each(|side| self.tell(0, side));
     }
 
-    /// The carts once the split has healed and a sweep has done its work.
     fn in_the_end(&mut self) -> Side {
         self.heal();
-        let mut all = self.sides[0].clone();
-        all.correct(false);
-        assert_eq!(Moves::of(&all.guest).corrections(), []);
-        let shown = all.shown();
-        all.store(&Moves::of(&all.guest).closing());
-        assert!(!all.guest.has_moves());
-        assert!(
-            shown.items().eq(all.guest.items()),
-            "closing changed the cart"
-        );
-        all
+        self.sides[0].clone()
     }
 }
 
@@ -176,15 +150,12 @@ struct Heard {
     written: Writes,
     ended: Writes,
     moved: Writes,
-    emptyings: BTreeSet<usize>,
-    logins: BTreeSet<usize>,
 }
 
 #[derive(Debug)]
 struct Login {
     shopper: usize,
     moved: Writes,
-    before: Heard,
 }
 
 #[derive(Debug, Default)]
@@ -192,12 +163,6 @@ struct Ledger {
     writes: Vec<Written>,
     sides: [Heard; SIDES],
     logins: Vec<Login>,
-    /// What each write ended that left the cart without a line.
-    emptyings: Vec<Writes>,
-    /// What other writes have ended.
-    removed: Writes,
-    /// The part of that which a correction has heard of, and may have taken back before any emptying was known.
-    corrected: Writes,
     retried: Writes,
 }
 
@@ -215,25 +180,7 @@ impl Ledger {
     }
 
     fn remove(&mut self, side: usize, writes: Writes) {
-        self.sides[side].ended.extend(&writes);
-        if !writes.is_empty() && self.shown(side, None).is_empty() {
-            self.sides[side].emptyings.insert(self.emptyings.len());
-            self.emptyings.push(writes);
-        } else {
-            self.removed.extend(writes);
-        }
-    }
-
-    /// Whether the guest must, and whether it may, count as emptied behind a login's back.
-    fn was_emptied(&self, Login { before, moved, .. }: &Login) -> [bool; 2] {
-        let unheard = (0..self.emptyings.len()).filter(|it| !before.emptyings.contains(it));
-        let unheard = Vec::from_iter(unheard.map(|it| &self.emptyings[it]));
-        [
-            unheard
-                .iter()
-                .any(|it| !it.is_subset(&(&before.ended | &before.moved))),
-            !unheard.is_empty() || moved.is_subset(&self.sides[0].ended),
-        ]
+        self.sides[side].ended.extend(writes);
     }
 
     fn write(&mut self, sides: &[usize], item: usize, quantity: u32, is_set: bool) {
@@ -252,36 +199,34 @@ impl Ledger {
         to.written.extend(from.written);
         to.ended.extend(from.ended);
         to.moved.extend(from.moved);
-        to.emptyings.extend(from.emptyings);
-        to.logins.extend(from.logins);
     }
 
-    /// The least and the most that some writes may come to. They differ only if one set was moved after another.
-    fn quantity(&self, writes: &Writes, item: usize, shopper: usize) -> [u64; 2] {
+    /// The adds among some writes, and the sets that no other outdoes.
+    fn counting(&self, writes: &Writes, item: usize) -> [Writes; 2] {
         let of_item = writes.iter().filter(|it| self.writes[**it].item == item);
-        let (sets, adds): (Writes, Writes) = of_item.partition(|it| self.writes[**it].is_set);
-        let quantity = |write: &usize| u64::from(self.writes[*write].quantity);
-        // For each merge of the first, whether it knew that the second had been moved.
-        let follows = |a, b| {
-            let logins =
-                (self.logins.iter()).filter(|it| it.shopper == shopper && it.moved.contains(a));
-            BTreeSet::from_iter(logins.map(|it| it.before.moved.contains(b)))
-        };
-        let pairs = sets
-            .iter()
-            .flat_map(|a| sets.range(..a).map(move |b| (a, b)));
-        let orders = Vec::from_iter(pairs.map(|(a, b)| [follows(a, b), follows(b, a)]));
-        let must_add_up = orders.iter().all(|it| it.contains(&[true].into()));
-        let may_add_up = orders.iter().flatten().any(|it| it.contains(&true));
-        [must_add_up, may_add_up].map(|do_sets_add_up| {
-            let sets = sets.iter().map(quantity);
-            let set = if do_sets_add_up {
-                sets.sum()
-            } else {
-                sets.max().unwrap_or(0)
-            };
-            set + adds.iter().map(quantity).sum::<u64>()
-        })
+        let (mut sets, adds): (Writes, Writes) = of_item.partition(|it| self.writes[**it].is_set);
+        let largest = self.quantities(&sets).max();
+        sets.retain(|it| Some(self.writes[*it].quantity.into()) == largest);
+        [adds, sets]
+    }
+
+    fn quantities(&self, writes: &Writes) -> impl Iterator<Item = u64> {
+        writes.iter().map(|it| self.writes[*it].quantity.into())
+    }
+
+    /// The least and the most that a shopper's logins bring. They differ only if two logins had equal sets, or a retried add:
+    /// it takes receipts to pair those twins in her cart, and these rows have none.
+    fn brought(&self, item: usize, shopper: usize) -> [u64; 2] {
+        let (mut adds, mut sets, mut twice) = <(Writes, Writes, Writes)>::default();
+        for login in self.logins.iter().filter(|it| it.shopper == shopper) {
+            let [its_adds, its_sets] = self.counting(&login.moved, item);
+            twice.extend(&(&its_adds & &adds) & &self.retried);
+            adds.extend(its_adds);
+            sets.extend(its_sets);
+        }
+        let sum = |writes| self.quantities(writes).sum::<u64>();
+        let unequal: u64 = BTreeSet::from_iter(self.quantities(&sets)).iter().sum();
+        [unequal, sum(&sets) + sum(&twice)].map(|it| it + sum(&adds))
     }
 }
 
@@ -319,16 +264,12 @@ enum Act {
     Hear {
         from: usize,
     },
-    Correct {
-        crashes_halfway: bool,
-    },
-    /// It has not heard of the one before.
-    CorrectAtOnce,
 }
 
-fn play(history: &[(usize, Act)]) -> (World, Ledger) {
+fn play(history: &[(usize, Act)], passes_tokens: bool) -> (World, Ledger) {
     let (mut world, mut ledger) = (World::default(), Ledger::default());
-    let (mut twins, mut last_corrector) = (Vec::<Row>::new(), None);
+    world.passes_tokens = passes_tokens;
+    let mut twins = Vec::<Row>::new();
     let mut before_login = <[(Row, Writes); SIDES]>::default();
     // Attempts become twins on the first side that has both.
     let tell = |world: &mut World, ledger: &mut Ledger, twins: &[Row], from: usize, to: usize| {
@@ -355,9 +296,7 @@ fn play(history: &[(usize, Act)]) -> (World, Ledger) {
             }
             Act::Set { item, quantity } => {
                 world.write(side, &[set(ITEMS[item], quantity)]);
-                let replaced = ledger.shown(side, Some(item));
-                ledger.sides[side].ended.extend(&replaced);
-                ledger.removed.extend(replaced);
+                ledger.remove(side, ledger.shown(side, Some(item)));
                 ledger.write(&[side], item, quantity, true);
             }
             Act::Remove { item } => {
@@ -374,35 +313,23 @@ fn play(history: &[(usize, Act)]) -> (World, Ledger) {
                 writes.retain(|it| ledger.writes[*it].item == item);
                 ledger.remove(side, writes);
             }
-            Act::CorrectAtOnce => world.sides[side].correct(false),
             Act::Lower { by } => world.lower(side, by),
             Act::Merge { shopper, tidies } => {
-                let (seen, moved) = (world.sides[side].shown(), ledger.shown(side, None));
-                let before = ledger.sides[side].clone();
+                let (seen, shown) = (world.sides[side].shown(), ledger.shown(side, None));
+                let mut moved = shown.clone();
+                let has_ended =
+                    |write: &usize| ledger.sides.iter().any(|it| it.ended.contains(write));
+                moved.retain(|it| !(passes_tokens && has_ended(it)));
                 world.merge(side, shopper);
                 if tidies {
                     world.write_having_seen(side, &seen, &[Change::Clear]);
-                    ledger.remove(side, moved.clone());
+                    ledger.remove(side, shown.clone());
                 }
-                before_login[side] = (seen, moved.clone());
+                before_login[side] = (seen, shown);
                 ledger.sides[side].moved.extend(&moved);
-                ledger.sides[side].logins.insert(ledger.logins.len());
-                ledger.logins.push(Login {
-                    shopper,
-                    moved,
-                    before,
-                });
+                ledger.logins.push(Login { shopper, moved });
             }
             Act::Hear { from } => tell(&mut world, &mut ledger, &twins, from, side),
-            Act::Correct { crashes_halfway } => {
-                // Each correction is made by a majority of the owners, so it hears of the one before.
-                let last = last_corrector.replace(side).unwrap_or(side);
-                tell(&mut world, &mut ledger, &twins, last, side);
-                world.sides[side].correct(crashes_halfway);
-                ledger
-                    .corrected
-                    .extend(&ledger.removed & &ledger.sides[side].ended);
-            }
         }
     }
     (1..SIDES).for_each(|side| tell(&mut world, &mut ledger, &twins, side, 0));
@@ -419,17 +346,17 @@ fn histories(
         5 => edit,
         3 => login.prop_map(|(shopper, tidies)| Act::Merge { shopper, tidies }),
         4 => (0..SIDES).prop_map(|from| Act::Hear { from }),
-        1 => any::<bool>().prop_map(|crashes_halfway| Act::Correct { crashes_halfway }),
     ];
     prop::collection::vec((0..SIDES, act), 1..30)
 }
 
 fn edits() -> impl Strategy<Value = Act> {
-    (0..9, 0..PEN, 1..6u32).prop_map(|(kind, item, quantity)| match kind {
+    (0..10, 0..2usize, 1..6u32).prop_map(|(kind, item, quantity)| match kind {
         0..3 => Act::Add { item, quantity },
         3 => Act::RetriedAdd { item, quantity },
         4..6 => Act::Set { item, quantity },
         6..8 => Act::Remove { item },
+        8 => Act::LateRemove { item },
         _ => Act::Clear,
     })
 }
@@ -444,36 +371,17 @@ fn edits_with_lowerings() -> impl Strategy<Value = Act> {
     })
 }
 
-/// A pen is added before each act, and nothing clears.
-fn never_emptied(mut history: Vec<(usize, Act)>) -> Vec<(usize, Act)> {
-    let (item, quantity) = (PEN, 1);
-    history.retain(|it| !matches!(it.1, Act::Clear));
-    Vec::from_iter((history.into_iter()).flat_map(|it| [(it.0, Act::Add { item, quantity }), it]))
-}
-
-fn check(history: &[(usize, Act)]) -> Result<(), TestCaseError> {
-    let (mut world, ledger) = play(history);
+fn check(history: &[(usize, Act)], passes_tokens: bool) -> Result<(), TestCaseError> {
+    let (mut world, ledger) = play(history, passes_tokens);
     let end = world.in_the_end();
     for (item, name) in ITEMS.map(str::as_bytes).into_iter().enumerate() {
-        let [left, _] = ledger.quantity(&ledger.shown(0, None), item, ADA);
-        prop_assert_eq!(end.guest.quantity(name), left);
+        let [adds, sets] = ledger.counting(&ledger.shown(0, None), item);
+        let left = ledger
+            .quantities(&adds)
+            .chain(ledger.quantities(&sets).max());
+        prop_assert_eq!(end.guest.quantity(name), left.sum::<u64>());
         for shopper in [ADA, BOB] {
-            let logins = ledger.logins.iter().filter(|it| it.shopper == shopper);
-            let moved = Writes::from_iter(logins.clone().flat_map(|it| it.moved.clone()));
-            let emptied = logins.clone().filter(|it| ledger.was_emptied(it)[0]);
-            let must_stay = emptied.flat_map(|it| &it.moved - &ledger.corrected);
-            // What two carts were given stays in both, if it does in one.
-            let emptied = (ledger.logins.iter()).filter(|it| ledger.was_emptied(it)[1]);
-            let emptied = Writes::from_iter(emptied.flat_map(|it| it.moved.clone()));
-            let may_stay = logins.flat_map(|it| &it.moved & &emptied);
-            let live = &moved - &ledger.sides[0].ended;
-            let due = &live | &Writes::from_iter(must_stay);
-            let [least, _] = ledger.quantity(&due, item, shopper);
-            // Writes that have ended can no longer be told for twins or concurrent sets.
-            let ended = may_stay.into_iter().filter(|it| !live.contains(it));
-            let most = (ended.map(|it| Writes::from([it])).chain([live.clone()]))
-                .map(|writes| ledger.quantity(&writes, item, shopper)[1])
-                .sum::<u64>();
+            let [least, most] = ledger.brought(item, shopper);
             let found = end.shoppers[shopper].quantity(name);
             prop_assert!(
                 (least..=most).contains(&found),
@@ -488,100 +396,70 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(ProptestConfig::default().cases.max(5000)))]
 
     #[test]
-    fn each_shopper_ends_with_what_was_moved_and_not_removed_or_replaced(history in histories(edits(), 2, 0.15)) {
-        check(&history)?;
+    fn each_shopper_ends_with_what_was_moved_whatever_the_guest_did_out_of_sight(history in histories(edits(), 2, 0.15)) {
+        check(&history, false)?;
     }
 
-    /// The ledger then allows no slack.
+    /// A token names only the twin that its write saw.
     #[test]
-    fn a_guest_who_is_never_emptied_gives_back_all_that_it_removed(history in histories(edits(), 2, 0.0)) {
-        check(&never_emptied(history))?;
+    fn a_merge_with_tokens_brings_nothing_that_those_writes_had_ended(mut history in histories(edits(), 2, 0.15)) {
+        history.retain(|it| !matches!(it.1, Act::RetriedAdd { .. }));
+        check(&history, true)?;
     }
 
     #[test]
     fn tidying_up_after_logins_loses_no_unit(
         history in histories((1..6u32).prop_map(|quantity| Act::Add { item: 0, quantity }), 1, 0.5)
     ) {
-        let (mut world, ledger) = play(&history);
+        let (mut world, ledger) = play(&history, false);
         let end = world.in_the_end();
-        let [added, _] = ledger.quantity(&ledger.sides[0].written, 0, ADA);
+        let added: u64 = ledger.quantities(&ledger.sides[0].written).sum();
         prop_assert_eq!(end.shoppers[ADA].quantity(b"mug") + end.guest.quantity(b"mug"), added);
-    }
-
-    /// Any side may clear, whatever it has heard. Nothing else ends a unit.
-    #[test]
-    fn no_clear_takes_a_unit_that_a_merge_has_moved(history in histories(edits(), 1, 0.3)) {
-        let mut history = history;
-        history.retain(|it| !matches!(it.1, Act::Set { .. } | Act::Remove { .. }));
-        let (mut world, ledger) = play(&history);
-        let moved = Writes::from_iter(ledger.logins.iter().flat_map(|it| it.moved.clone()));
-        let found = world.in_the_end().shoppers[ADA].quantity(b"mug");
-        prop_assert!(found >= ledger.quantity(&moved, 0, ADA)[0]);
     }
 
     /// Sets of any kind, and lowerings of them too.
     #[test]
-    fn with_no_split_nothing_is_ever_taken_back(history in prop::collection::vec((0..8, -2..5i32), 1..30)) {
-        let mut world = World::default();
+    fn with_no_split_each_login_adds_what_the_guest_showed(history in prop::collection::vec((0..8, 0..5u32), 1..30)) {
+        let (mut world, mut brought) = (World::default(), 0);
         for (kind, number) in history {
-            let quantity = number.unsigned_abs() + 1;
             match kind {
-                0 => _ = world.write(0, &[add("mug", quantity)]),
+                0 => _ = world.write(0, &[add("mug", number + 1)]),
                 1 => _ = world.write(0, &[set("mug", number)]),
                 2 => _ = world.write(0, &[set("mug", number), set("note", "gift")]),
                 3 => _ = world.write(0, &[remove("mug")]),
-                4 | 5 => world.lower(0, quantity),
-                _ => world.merge(0, usize::from(number < 0)),
+                4 | 5 => world.lower(0, number + 1),
+                _ => {
+                    brought += world.sides[0].guest.quantity(b"mug");
+                    world.merge(0, ADA);
+                }
             }
-            prop_assert_eq!(Moves::of(&world.sides[0].guest).corrections(), []);
+            prop_assert_eq!(world.sides[0].shoppers[ADA].quantity(b"mug"), brought);
         }
     }
 
+    /// A lowering or a removal that a merge has missed counts for nothing.
     #[test]
-    fn the_two_carts_have_between_them_what_lowerings_leave(history in histories(edits_with_lowerings(), 1, 0.0)) {
-        let (mut world, _) = play(&never_emptied(history));
+    fn lowerings_in_a_split_lose_no_unit_and_make_none(history in histories(edits_with_lowerings(), 1, 0.15)) {
+        let (mut world, ledger) = play(&history, false);
+        let end = world.in_the_end();
+        let found = end.shoppers[ADA].quantity(b"mug") + end.guest.quantity(b"mug");
+        let least = world.unmerged.quantity(b"mug");
+        let most = least + ledger.brought(0, ADA)[0];
+        prop_assert!((least..=most).contains(&found), "{found} is not in {least}..={most}");
+    }
+
+    #[test]
+    fn merges_that_have_heard_of_every_lowering_leave_what_those_leave(history in histories(edits_with_lowerings(), 1, 0.0)) {
+        let all_hear = |from| (0..SIDES).map(move |to| (to, Act::Hear { from }));
+        let history = history.into_iter().flat_map(|it| {
+            let is_merge = matches!(it.1, Act::Merge { .. });
+            let healing = (0..SIDES).flat_map(all_hear).filter(move |_| is_merge);
+            healing.clone().chain([it]).chain(healing)
+        });
+        let (mut world, _) = play(&Vec::from_iter(history), false);
         let end = world.in_the_end();
         let found = end.shoppers[ADA].quantity(b"mug") + end.guest.quantity(b"mug");
         prop_assert_eq!(found, world.unmerged.quantity(b"mug"));
-    }
-
-    /// Each removal empties the guest here, which may leave the shopper what merges had brought her, and nothing else.
-    #[test]
-    fn lowerings_beside_emptyings_lose_no_unit_and_make_none(history in histories(edits_with_lowerings(), 1, 0.15)) {
-        let (mut world, ledger) = play(&history);
-        let end = world.in_the_end();
-        let found = end.shoppers[ADA].quantity(b"mug") + end.guest.quantity(b"mug");
-        let moved = Writes::from_iter(ledger.logins.iter().flat_map(|it| it.moved.clone()));
-        let least = world.unmerged.quantity(b"mug");
-        let most = least + ledger.quantity(&(&moved & &ledger.sides[0].ended), 0, ADA)[0];
-        prop_assert!((least..=most).contains(&found), "{found} is not in {least}..={most}");
-    }
-
-    #[test]
-    fn no_removal_with_a_context_from_before_a_login_takes_a_unit(history in histories(edits(), 1, 0.1)) {
-        let history = history.into_iter().filter_map(|(side, act)| match act {
-            Act::Set { .. } => None,
-            Act::Remove { item } => Some((side, Act::LateRemove { item })),
-            _ => Some((side, act)),
-        });
-        let (mut world, ledger) = play(&Vec::from_iter(history));
-        let moved = Writes::from_iter(ledger.logins.iter().flat_map(|it| it.moved.clone()));
-        let found = world.in_the_end().shoppers[ADA].quantity(b"mug");
-        prop_assert!(found >= ledger.quantity(&moved, 0, ADA)[0]);
-    }
-
-    /// Each side corrects whenever it has heard anything.
-    #[test]
-    fn corrections_at_once_take_nothing_that_nobody_removed(history in histories(edits(), 1, 0.0)) {
-        let history = never_emptied(history).into_iter().flat_map(|it| {
-            let correction = matches!(it.1, Act::Hear { .. }).then_some((it.0, Act::CorrectAtOnce));
-            [it].into_iter().chain(correction)
-        });
-        let (mut world, ledger) = play(&Vec::from_iter(history));
-        let moved = Writes::from_iter(ledger.logins.iter().flat_map(|it| it.moved.clone()));
-        let [least, most] = ledger.quantity(&(&moved - &ledger.sides[0].ended), 0, ADA);
-        let found = world.in_the_end().shoppers[ADA].quantity(b"mug");
-        prop_assert!((least..=most).contains(&found), "{found} is not in {least}..={most}");
     }
 }
 
@@ -594,90 +472,78 @@ fn mugs(row: &Row) -> Option<i64> {
     })
 }
 
-#[test]
-fn a_replaced_quantity_is_taken_back_and_the_next_merge_brings_the_new_one() {
-    let mut world = World::with_guest(&[add("mug", 2)]);
-    world.write(1, &[set("mug", 1)]);
-    world.merge(0, ADA);
-    let end = world.in_the_end();
-    assert_eq!([&end.shoppers[ADA], &end.guest].map(mugs), [None, Some(1)]);
-    world.merge(0, ADA);
-    assert_eq!(mugs(&world.in_the_end().shoppers[ADA]), Some(1));
+/// How a story ends if its merges get no tokens, and if they get those of all the guest's writes.
+fn without_and_with_tokens<T>(guest: &[Change], story: impl Fn(&mut World) -> T) -> [T; 2] {
+    [false, true].map(|passes_tokens| {
+        let mut world = World::with_guest(guest);
+        world.passes_tokens = passes_tokens;
+        story(&mut world)
+    })
 }
 
 #[test]
-fn a_set_quantity_that_was_lowered_out_of_sight_is_lowered_for_the_shopper() {
-    let mut world = World::with_guest(&[set("mug", 5)]);
-    world.lower(1, 2);
-    world.merge(0, ADA);
-    assert_eq!(mugs(&world.in_the_end().shoppers[ADA]), Some(3));
+fn a_quantity_that_was_replaced_out_of_sight_stays_unless_the_merge_has_the_token() {
+    let ends = without_and_with_tokens(&[add("mug", 2)], |world| {
+        world.write(1, &[set("mug", 1)]);
+        world.merge(0, ADA);
+        let end = world.in_the_end();
+        world.merge(0, ADA);
+        [
+            &end.shoppers[ADA],
+            &end.guest,
+            &world.in_the_end().shoppers[ADA],
+        ]
+        .map(mugs)
+    });
+    assert_eq!(
+        ends,
+        [[Some(2), Some(1), Some(3)], [None, Some(1), Some(1)]]
+    );
+}
+
+/// A lowering ends no dot, so a read has to find it.
+#[test]
+fn a_set_quantity_that_was_lowered_stays_unless_the_merge_has_seen_that() {
+    for (side, left) in [(0, 5), (1, 3)] {
+        let mut world = World::with_guest(&[set("mug", 5)]);
+        world.lower(1, 2);
+        world.merge(side, ADA);
+        let end = world.in_the_end();
+        assert_eq!(
+            [&end.shoppers[ADA], &end.guest].map(mugs),
+            [Some(left), None]
+        );
+    }
 }
 
 #[test]
-fn a_price_is_taken_back_with_the_last_unit_of_its_line_and_no_sooner() {
+fn a_price_that_was_removed_out_of_sight_stays_unless_the_merge_has_the_token() {
     let field = details_of(b"mug");
     let price = Change::Set {
         field: field.clone(),
         value: "{}".into(),
     };
-    for has_unseen_add in [false, true] {
-        let mut world = World::with_guest(&[add("mug", 2), add("pen", 1), price.clone()]);
-        world.write(
-            1,
-            &[
-                remove("mug"),
-                Change::Remove {
-                    field: field.clone(),
-                },
-            ],
-        );
-        if has_unseen_add {
-            world.write(0, &[add("mug", 1)]);
-        }
+    let ends = without_and_with_tokens(&[add("mug", 2), add("pen", 1), price], |world| {
+        let unpricing = Change::Remove {
+            field: field.clone(),
+        };
+        world.write(1, &[remove("mug"), unpricing]);
         world.merge(0, ADA);
         let ada = &world.in_the_end().shoppers[ADA];
-        assert_eq!(mugs(ada), has_unseen_add.then_some(1));
-        assert_eq!(ada.has_line(&field), has_unseen_add);
-    }
+        (mugs(ada), ada.has_line(&field))
+    });
+    assert_eq!(ends, [(Some(2), true), (None, false)]);
 }
 
 #[test]
-fn lowerings_of_more_than_was_moved_spare_no_unit() {
-    let mut world = World::default();
-    world.write(1, &[add("mug", 2)]);
-    world.lower(1, 1);
-    world.write(0, &[add("mug", 5)]);
-    world.tell(0, 1);
-    for (side, by) in [(0, 2), (0, 3), (1, 2)] {
-        world.lower(side, by);
-    }
-    world.tell(1, 2);
-    world.merge(0, ADA);
-    world.write(2, &[add("mug", 2)]);
-    world.tell(2, 0);
-    world.lower(0, 2);
-    world.merge(1, ADA);
-    let end = world.in_the_end();
-    assert_eq!(
-        [&end.shoppers[ADA], &end.guest].map(|it| it.quantity(b"mug")),
-        [0, 0]
-    );
-}
-
-#[test]
-fn a_guest_keeps_few_moves_however_long_none_can_be_closed() {
+fn a_guest_keeps_nothing_live_of_its_merges() {
     let mut world = World::default();
     for _ in 0..100 {
         world.write(0, &[set("mug", 2)]);
         world.merge(0, ADA);
-        assert!(world.sides[0].guest.live_spans().count() <= 2 * 16);
+        assert_eq!(world.sides[0].guest.live_spans().count(), 0);
     }
     assert_eq!(mugs(&world.in_the_end().shoppers[ADA]), Some(200));
-    for _ in 0..10 {
-        world.write(0, &[set("photo", "x".repeat(200 << 10))]);
-        world.merge(0, BOB);
-        assert!(world.sides[0].guest.cart_bytes() < 500 << 10);
-    }
 }
 
 /// Writes to a busy key share one delta.
@@ -687,7 +553,7 @@ fn tidying_up_in_one_delta_with_a_repeated_merge_loses_nothing() {
     let tidying = Cart::default().write(1, &world.sides[0].shown(), &[Change::Clear]);
     world.merge(0, ADA);
     let mut retry = Attempt::new(&[ADA as u8], b"guest", None, 7 << 40);
-    let step = retry.next(&world.sides[0].guest, &Row::default(), Timestamp(2));
+    let step = retry.next(&world.sides[0].guest, &Row::default());
     let Step::Move { clearing, .. } = step else {
         panic!("there is nothing to claim");
     };
@@ -696,17 +562,17 @@ fn tidying_up_in_one_delta_with_a_repeated_merge_loses_nothing() {
 }
 
 #[test]
-fn a_removed_line_is_taken_back_from_a_third_cart() {
-    let mut first = World::with_guest(&[add("mug", 2), add("pen", 1)]);
-    first.write(1, &[remove("mug")]);
-    first.merge(0, ADA);
-    let mut second = World::default();
-    second.sides[0].guest = first.sides[0].shoppers[ADA].clone();
-    second.merge(0, BOB);
-    first.heal();
-    second.sides[0].store(&Moves::of(&first.sides[0].guest).corrections()[0].taking);
-    let found = mugs(&second.in_the_end().shoppers[BOB]);
-    assert_eq!(found, None, "the third cart keeps the line");
+fn a_line_that_was_removed_out_of_sight_stays_in_a_third_cart_unless_the_merge_has_the_token() {
+    let ends = without_and_with_tokens(&[add("mug", 2), add("pen", 1)], |first| {
+        first.write(1, &[remove("mug")]);
+        first.merge(0, ADA);
+        let mut second = World::default();
+        second.sides[0].guest = first.sides[0].shoppers[ADA].clone();
+        second.merge(0, BOB);
+        second.sides[0].store(&first.in_the_end().shoppers[ADA]);
+        mugs(&second.in_the_end().shoppers[BOB])
+    });
+    assert_eq!(ends, [Some(2), None]);
 }
 
 /// The first side has merged a hat, two mugs and a pen. The others have heard of neither the merge nor the pen.
@@ -756,7 +622,6 @@ fn a_write_that_overtakes_a_clear_and_repeats_its_ends_takes_nothing_back() {
     world.write(1, &[Change::Clear]);
     let next_guests = world.write(1, &[set("mug", 7)]);
     world.sides[0].store(&next_guests);
-    world.sides[0].correct(false);
     assert_eq!(quantities(&mut world), [2, 1, 1]);
 }
 
@@ -773,15 +638,17 @@ fn a_clear_that_saw_only_the_twin_of_a_moved_add_takes_nothing_back() {
 }
 
 #[test]
-fn a_removal_is_followed_despite_clears_that_the_merge_knew_of_or_that_knew_of_it() {
-    let mut world = World::with_guest(&[add("mug", 5)]);
-    world.write(0, &[Change::Clear]);
-    world.write(0, &[add("mug", 2), add("hat", 1)]);
-    world.heal();
-    world.write(1, &[remove("hat")]);
-    world.merge(0, ADA);
-    world.write(0, &[Change::Clear]);
-    assert_eq!(quantities(&mut world), [2, 0, 0]);
+fn a_removal_between_two_clears_is_followed_only_with_its_token() {
+    let ends = without_and_with_tokens(&[add("mug", 5)], |world| {
+        world.write(0, &[Change::Clear]);
+        world.write(0, &[add("mug", 2), add("hat", 1)]);
+        world.heal();
+        world.write(1, &[remove("hat")]);
+        world.merge(0, ADA);
+        world.write(0, &[Change::Clear]);
+        quantities(world)
+    });
+    assert_eq!(ends, [[2, 1, 0], [2, 0, 0]]);
 }
 
 #[test]
@@ -797,117 +664,70 @@ fn a_cart_does_not_grow_with_its_emptyings() {
     assert_eq!((guest.run_count(), guest.encode().len()), (2, bytes + 1));
 }
 
-/// The second merge brings only the larger of two sets, which a correction of the first has taken back.
 #[test]
-fn a_set_is_moved_though_its_larger_rival_has_been_taken_back() {
-    let mut world = World::with_guest(&[add("hat", 1)]);
-    world.write(0, &[set("mug", 3)]);
-    world.write(1, &[set("mug", 1)]);
-    [1, 2].into_iter().for_each(|side| world.tell(0, side));
-    world.write(0, &[remove("mug")]);
-    [1, 2].into_iter().for_each(|side| world.merge(side, ADA));
-    world.tell(2, 0);
-    world.sides[0].correct(false);
-    assert_eq!(
-        quantities(&mut world)[0],
-        1,
-        "the shopper has lost the line"
-    );
-}
-
-/// One takes back the smaller of two sets. The other has just heard that the larger was removed.
-#[test]
-fn two_corrections_at_once_leave_the_shopper_what_was_not_removed() {
-    let mut world = World::with_guest(&[add("pen", 1)]);
-    world.write(0, &[set("mug", 3)]);
-    world.write(1, &[set("mug", 5)]);
-    world.tell(1, 2);
-    world.write(2, &[remove("mug")]);
-    world.merge(0, ADA);
-    world.merge(1, ADA);
-    world.tell(1, 0);
-    world.tell(0, 2);
-    for side in [0, 2] {
-        world.sides[side].correct(false);
-    }
-    let found = mugs(&world.in_the_end().shoppers[ADA]);
-    assert_eq!(found, Some(3), "the shopper has lost the line");
+fn a_set_whose_larger_rival_was_removed_is_moved_by_a_merge_with_the_token() {
+    let ends = without_and_with_tokens(&[add("hat", 1)], |world| {
+        world.write(0, &[set("mug", 3)]);
+        world.write(1, &[set("mug", 1)]);
+        [1, 2].into_iter().for_each(|side| world.tell(0, side));
+        world.write(0, &[remove("mug")]);
+        [1, 2].into_iter().for_each(|side| world.merge(side, ADA));
+        quantities(world)[0]
+    });
+    assert_eq!(ends, [3, 1]);
 }
 
 #[test]
-fn a_line_that_was_saved_for_later_follows_its_removal() {
-    let mut world = World::with_guest(&[add("hat", 3), add("mug", 1)]);
-    world.write(1, &[remove("hat")]);
-    let items = Some([b"hat"[..].into()].into());
-    world.merge_on(
-        0,
-        ADA,
-        Terms {
-            items,
-            ..Terms::default()
-        },
-        &Receiver::default(),
-    );
-    assert_eq!(quantities(&mut world), [0, 0, 0]);
+fn of_two_sets_that_two_sides_merge_both_stay_unless_one_is_known_to_be_removed() {
+    let ends = without_and_with_tokens(&[add("pen", 1)], |world| {
+        world.write(0, &[set("mug", 3)]);
+        world.write(1, &[set("mug", 5)]);
+        world.tell(1, 2);
+        world.write(2, &[remove("mug")]);
+        [0, 1].into_iter().for_each(|side| world.merge(side, ADA));
+        quantities(world)[0]
+    });
+    assert_eq!(ends, [8, 3]);
 }
 
 #[test]
-fn a_merge_with_max_is_corrected_to_the_larger_quantity() {
-    for (own, removed) in (1..7).flat_map(|own| [0, 1].map(|side| (own, side))) {
-        let (mut world, quantities_by_side) = (World::with_guest(&[add("pen", 1)]), [2, 3]);
-        for side in [0, 1] {
-            world.write(side, &[add("mug", quantities_by_side[side])]);
-            world.tell(side, 2);
-        }
-        world.write(removed, &[remove("mug")]);
-        let shown = Cart::default().write(9, &Row::default(), &[add("mug", own)]);
-        world.sides[2].shoppers[ADA] = shown.clone();
+fn a_line_that_was_saved_for_later_follows_its_removal_only_with_the_token() {
+    let ends = without_and_with_tokens(&[add("hat", 3), add("mug", 1)], |world| {
+        world.write(1, &[remove("hat")]);
         let terms = Terms {
-            takes_larger: true,
+            items: Some([b"hat"[..].into()].into()),
             ..Terms::default()
         };
-        world.merge_on(
-            2,
-            ADA,
-            terms,
-            &Receiver {
-                shown,
-                ..Receiver::default()
-            },
-        );
-        let larger = own.max(quantities_by_side[1 - removed]);
-        assert_eq!(quantities(&mut world)[0], larger.into(), "{own} {removed}");
-    }
+        world.merge_on(0, ADA, terms, &Receiver::default());
+        quantities(world)
+    });
+    assert_eq!(ends, [[0, 3, 0], [0, 0, 0]]);
+}
+
+/// The shopper has so many mugs of her own, which the merge has read.
+fn merge_with_max(world: &mut World, side: usize, own: u32, is_degraded: bool) {
+    let (mut cart, mut terms) = (Receiver::default(), Terms::default());
+    let ada = &mut world.sides[side].shoppers[ADA];
+    *ada = ada.merge(&Cart::default().write(9, &Row::default(), &[add("mug", own)]));
+    (cart.shown, cart.is_degraded, terms.takes_larger) = (ada.clone(), is_degraded, true);
+    world.merge_on(side, ADA, terms, &cart);
 }
 
 #[test]
-fn a_line_that_was_bought_on_the_large_side_does_not_come_back_as_its_twin() {
-    for (side, is_bought) in [0, 1].into_iter().flat_map(|it| [(it, true), (it, false)]) {
-        let mut world = World {
-            large_side: Some(side),
-            ..World::default()
-        };
-        let twins = world.write_twice([0, 1], add("mug", 1));
-        [0, 1].into_iter().for_each(|side| world.merge(side, ADA));
-        if is_bought {
-            let ada = &mut world.sides[side].shoppers[ADA];
-            *ada = ada.seen();
-        }
-        world.heal();
-        world.sides[0].store(&twins);
-        assert_eq!(quantities(&mut world)[0], u64::from(!is_bought));
-    }
-}
-
-#[test]
-fn a_line_that_was_saved_for_later_and_moved_back_counts_once_at_a_split_login() {
-    for mugs in [add("mug", 2), set("mug", 2)] {
-        let mut world = World::with_guest(&[mugs]);
-        world.merge(0, BOB);
-        let back = world.sides[0].shoppers[BOB].graft(&[BOB as u8]);
-        world.sides[0].store(&back);
-        [0, 1].into_iter().for_each(|side| world.merge(side, ADA));
-        assert_eq!(quantities(&mut world)[0], 2);
+fn a_merge_with_max_counts_removed_units_unless_it_has_the_token() {
+    for (own, removed) in (1..7).flat_map(|own| [0, 1].map(|side| (own, side))) {
+        let quantities_by_side = [2, 3];
+        let ends = without_and_with_tokens(&[add("pen", 1)], |world| {
+            for side in [0, 1] {
+                world.write(side, &[add("mug", quantities_by_side[side])]);
+                world.tell(side, 2);
+            }
+            world.write(removed, &[remove("mug")]);
+            merge_with_max(world, 2, own, false);
+            quantities(world)[0]
+        });
+        let larger = [5, quantities_by_side[1 - removed]].map(|it| u64::from(own.max(it)));
+        assert_eq!(ends, larger, "{own} {removed}");
     }
 }
 
@@ -928,25 +748,23 @@ fn removing_the_last_line_beside_a_replaced_twin_takes_nothing_back() {
     assert_eq!(quantities(&mut world)[1], 1, "the shopper has lost the hat");
 }
 
-/// A degraded merge with `max` raises the shopper's two mugs, and leaves the guest its own.
-fn raise_two_mugs(world: &mut World) {
-    let (mut cart, mut terms) = (Receiver::default(), Terms::default());
-    let ada = &mut world.sides[0].shoppers[ADA];
-    *ada = ada.merge(&Cart::default().write(9, &Row::default(), &[add("mug", 2)]));
-    (cart.shown, cart.is_degraded, terms.takes_larger) = (ada.clone(), true, true);
-    let before = mugs(&world.sides[0].shown());
-    world.merge_on(0, ADA, terms, &cart);
-    assert_eq!(mugs(&world.sides[0].shown()), before);
+#[test]
+fn a_degraded_merge_with_max_follows_a_removal_only_with_the_token() {
+    for attempts in [1, 2] {
+        let ends = without_and_with_tokens(&[add("mug", 3), add("pen", 1)], |world| {
+            world.write(1, &[remove("mug")]);
+            (0..attempts).for_each(|_| merge_with_max(world, 0, 2, true));
+            quantities(world)[0]
+        });
+        assert_eq!(ends, [3, 2]);
+    }
 }
 
-#[test]
-fn a_degraded_merge_with_max_follows_a_removal() {
-    for attempts in [1, 2] {
-        let mut world = World::with_guest(&[add("mug", 3), add("pen", 1)]);
-        world.write(1, &[remove("mug")]);
-        (0..attempts).for_each(|_| raise_two_mugs(&mut world));
-        assert_eq!(quantities(&mut world)[0], 2, "a removed unit came back");
-    }
+/// A degraded merge with `max` raises the shopper's two mugs, and leaves the guest its own.
+fn raise_two_mugs(world: &mut World) {
+    let before = mugs(&world.sides[0].shown());
+    merge_with_max(world, 0, 2, true);
+    assert_eq!(mugs(&world.sides[0].shown()), before);
 }
 
 /// As Redis commands make them, with a fresh context that nothing spares.
@@ -961,8 +779,7 @@ fn no_later_edit_of_a_line_that_stayed_with_the_guest_takes_from_the_shopper() {
             let seen = world.sides[0].shown();
             let lowering = seen.lowering(&Plan::default(), b"mug", 1).unwrap().change;
             let edits = [remove("mug"), set("mug", 1), lowering, add("mug", 1)];
-            let mut plan = Plan::of([edits[edit].clone()]);
-            plan.began = Some(Timestamp(9));
+            let plan = Plan::of([edits[edit].clone()]);
             let allocation = Allocation {
                 spans: [Span::named_after(b"edit")].into(),
                 ..Allocation::default()
@@ -974,40 +791,83 @@ fn no_later_edit_of_a_line_that_stayed_with_the_guest_takes_from_the_shopper() {
     }
 }
 
+/// The three mugs that the shopper has by then count as her own.
 #[test]
 fn a_new_quantity_for_a_line_that_stayed_is_the_shoppers_after_the_next_merge() {
     let mut world = World::with_guest(&[add("mug", 3), add("pen", 1)]);
     raise_two_mugs(&mut world);
-    let mut guest = Cart::default();
-    guest.row = world.sides[0].guest.clone();
-    world.sides[0].store(&guest.write(1, &guest.row.clone().hiding_moves(), &[set("mug", 5)]));
-    let (mut cart, mut terms) = (Receiver::default(), Terms::default());
-    (cart.shown, terms.takes_larger) = (world.sides[0].shoppers[ADA].clone(), true);
-    world.merge_on(0, ADA, terms, &cart);
+    world.write(0, &[set("mug", 5)]);
+    merge_with_max(&mut world, 0, 2, false);
     assert_eq!(quantities(&mut world)[0], 5);
 }
 
-/// The edit is out of the login's sight and before it. The guest's hat is removed afterwards, with every owner in reach.
-fn edit_log_in_and_remove_another_line(edit: Change, date: Option<Timestamp>) {
-    let mut world = World::with_guest(&ITEMS.map(|item| add(item, 2)));
-    world.logins = 100;
-    world.merge(0, ADA);
-    for (change, began, date) in [(edit, 50, date), (remove("hat"), 200, None)] {
-        let (mut plan, seen) = (Plan::of([change]), Context::of(&world.sides[1].shown()));
-        (plan.began, plan.date) = (Some(Timestamp(began)), date);
-        let allocation = Allocation {
-            spans: [Span::named_after(b"edit")].into(),
-            ..Allocation::default()
-        };
-        world.sides[1].store(&plan.delta(Some(&seen), &allocation));
-    }
-    assert_eq!(quantities(&mut world), [0, 2, 2], "the old mugs stay");
+/// The edit is out of the login's sight and before it. The guest's hat is removed afterwards.
+fn edit_log_in_and_remove_another_line(edit: Change) -> [[u64; 3]; 2] {
+    without_and_with_tokens(&ITEMS.map(|item| add(item, 2)), |world| {
+        world.write(1, std::slice::from_ref(&edit));
+        world.merge(0, ADA);
+        world.write(1, &[remove("hat")]);
+        quantities(world)
+    })
 }
 
 #[test]
-fn a_later_removal_of_another_line_stops_no_correction() {
-    edit_log_in_and_remove_another_line(set("mug", 5), None);
-    edit_log_in_and_remove_another_line(remove("mug"), Some(Timestamp(50)));
+fn a_merge_with_a_token_follows_that_edit_and_no_later_one() {
+    for edit in [set("mug", 5), remove("mug")] {
+        let ends = edit_log_in_and_remove_another_line(edit);
+        assert_eq!(ends, [[2, 2, 2], [0, 2, 2]]);
+    }
+}
+
+#[test]
+fn a_removal_after_the_login_takes_nothing_although_its_clock_is_behind() {
+    for timestamp in [200, 1].map(Timestamp) {
+        let mut world = World::with_guest(&[add("mug", 2), add("hat", 1)]);
+        world.merge(0, ADA);
+        let (plan, seen) = (Plan::of([remove("hat")]), world.sides[1].shown());
+        let allocation = Allocation {
+            timestamp,
+            ..Allocation::default()
+        };
+        world.sides[1].store(&plan.delta(Some(&Context::of(&seen)), &allocation));
+        assert_eq!(quantities(&mut world)[1], 1, "{timestamp:?}");
+    }
+}
+
+#[test]
+fn a_merge_with_the_token_follows_the_removal_of_the_guests_only_line() {
+    assert_eq!(remove_the_only_line_and_log_in(), [2, 0]);
+}
+
+fn remove_the_only_line_and_log_in() -> [u64; 2] {
+    without_and_with_tokens(&[add("mug", 2)], |world| {
+        world.write(1, &[remove("mug")]);
+        world.merge(0, ADA);
+        quantities(world)[0]
+    })
+}
+
+/// Gives the shopper's mugs, if the second login comes before or after the `heal`.
+fn save_for_later_move_back_and_log_in_twice(mugs: Change, heal: bool) -> u64 {
+    let mut world = World::with_guest(&[mugs]);
+    world.merge(0, BOB);
+    let back = world.sides[0].shoppers[BOB].graft(&[BOB as u8]);
+    world.sides[0].store(&back);
+    world.merge(0, ADA);
+    if heal {
+        world.heal();
+    }
+    world.merge(1, ADA);
+    quantities(&mut world)[0]
+}
+
+#[test]
+fn a_line_that_was_saved_for_later_and_moved_back_counts_once_for_each_side_that_logs_in() {
+    for mugs in [add("mug", 2), set("mug", 2)] {
+        let ends =
+            [false, true].map(|it| save_for_later_move_back_and_log_in_twice(mugs.clone(), it));
+        assert_eq!(ends, [4, 2]);
+    }
 }
 
 mod known_issues {
@@ -1016,20 +876,28 @@ mod known_issues {
     #[test]
     #[should_panic = "the old mugs stay"]
     fn a_removal_as_a_cut_begins_is_followed_despite_a_later_one() {
-        edit_log_in_and_remove_another_line(remove("mug"), None);
+        let [end, _] = edit_log_in_and_remove_another_line(remove("mug"));
+        assert_eq!(end, [0, 2, 2], "the old mugs stay");
     }
 
     #[test]
-    #[should_panic = "the hat is lost at 1"]
-    fn a_removal_after_the_login_takes_nothing_although_its_clock_is_behind() {
-        for time in [200, 1] {
-            let mut world = World::with_guest(&[add("mug", 2), add("hat", 1)]);
-            world.logins = 100;
-            world.merge(0, ADA);
-            let (mut plan, seen) = (Plan::of([remove("hat")]), world.sides[1].shown());
-            plan.date = Some(Timestamp(time));
-            world.sides[1].store(&plan.delta(Some(&Context::of(&seen)), &Default::default()));
-            assert_eq!(quantities(&mut world)[1], 1, "the hat is lost at {time}");
+    #[should_panic = "the add counts twice"]
+    fn a_line_that_was_bought_on_the_large_side_does_not_come_back_as_its_twin() {
+        for (side, is_bought) in [0, 1].into_iter().flat_map(|it| [(it, true), (it, false)]) {
+            let mut world = World {
+                large_side: Some(side),
+                ..World::default()
+            };
+            let twins = world.write_twice([0, 1], add("mug", 1));
+            [0, 1].into_iter().for_each(|side| world.merge(side, ADA));
+            if is_bought {
+                let ada = &mut world.sides[side].shoppers[ADA];
+                *ada = ada.seen();
+            }
+            world.heal();
+            world.sides[0].store(&twins);
+            let found = quantities(&mut world)[0];
+            assert_eq!(found, u64::from(!is_bought), "the add counts twice");
         }
     }
 
@@ -1050,10 +918,8 @@ mod known_issues {
     #[test]
     #[should_panic = "a removed line came back"]
     fn a_merge_follows_the_removal_of_the_guests_only_line() {
-        let mut world = World::with_guest(&[add("mug", 2)]);
-        world.write(1, &[remove("mug")]);
-        world.merge(0, ADA);
-        assert_eq!(quantities(&mut world)[0], 0, "a removed line came back");
+        let [found, _] = remove_the_only_line_and_log_in();
+        assert_eq!(found, 0, "a removed line came back");
     }
 
     #[test]

@@ -18,7 +18,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use cartwheel_causal::{Assignment, Dot, Moves, Row, STRING_FIELD, Span, Stamp, Timestamp};
+use cartwheel_causal::{Assignment, Dot, Row, STRING_FIELD, Span, Stamp, Timestamp};
 
 use super::records::{
     Addendum, DEADLINE, DESTROYED, Dating, FIELDS, IDLE, Lapse, Lifetime, PAST, PIN, Record,
@@ -58,11 +58,7 @@ pub fn falls_due(copy: &Row) -> Vec<Timestamp> {
     if timeline.spells.is_empty() && !timeline.spent_records(&Row::default()).is_empty() {
         times.push(Timestamp(0));
     }
-    let moves = Moves::of(copy);
-    times.extend(match moves.corrections().is_empty() {
-        true => moves.last_made(),
-        false => Some(Timestamp(0)),
-    });
+    times.extend(copy.has_moves().then_some(Timestamp(0)));
     times.extend(Taking::first_due(copy));
     times.sort_unstable();
     times.dedup();

@@ -70,10 +70,6 @@ counters! {
     expiries,
     /// Those of them that left some line, because it was written after the deadline or not known to be older
     partial_expiries,
-    /// Writes made to take back from a shopper's cart what the guest had removed or replaced out of a merge's sight
-    merges_corrected,
-    /// Copies of merges that found too many of their guest's earlier merges open, which are then corrected no further
-    merges_closed_early,
     /// Reads made again with the owners' clocks, because a deadline seemed to have passed
     expiry_checks,
     /// Carts that this node read only because they had fallen due

@@ -70,7 +70,7 @@ pub struct Query {
     // Off because reads then fail in a data center that is cut off. Turn it on where a wrong cart costs more than none,
     // as at checkout. See journal/bug-reads-miss-degraded-writes.md.
     pub strict: Option<bool>,
-    after: Vec<String>,
+    pub after: Vec<String>,
     page: Option<PageCursor>,
 }
 

@@ -71,8 +71,8 @@ pub struct MergeReceipt {
 /// Move a guest's cart into this one
 ///
 /// Quantities add up, and details come along. After a 503 or no answer, send it again. No unit is added twice,
-/// however merges are repeated or overlap. In a split it moves what it can see, and afterwards the store takes back
-/// what the guest had removed or replaced. It gets a 409 while the lines are being merged into another cart.
+/// however merges are repeated or overlap. It moves what it can see, and nothing is taken back afterwards:
+/// a write to the guest's cart that it missed counts as later. It gets a 409 while the lines are being merged into another cart.
 #[utoipa::path(
     post, path = "/v1/carts/{key}/merge-from/{guest}", tag = "carts",
     params(
@@ -80,6 +80,8 @@ pub struct MergeReceipt {
         ("guest" = String, Path, min_length = 1, max_length = 1024, description = "The key of the cart to empty"),
         WriteQuery,
         ("strict" = Option<bool>, Query, nullable = false, description = "Answer 503 rather than move what a degraded read has shown"),
+        ("after" = Option<Vec<String>>, Query, nullable = false, max_items = 256,
+            description = "Tokens of writes to the guest's cart. What they removed or replaced stays behind. The merge includes them, or is degraded"),
         ("Idempotency-Key" = Option<String>, Header, min_length = 1, max_length = 255, nullable = false,
             description = "Once a merge of these carts with this key has finished, another leaves what the guest has added since"),
     ),
@@ -100,6 +102,7 @@ pub async fn merge_carts(
         uri.path().rsplit('/').nth(2).unwrap_or_default(),
     )?;
     let strict = query.strict == Some(true);
+    let after = shared.store.checker.after(&guest, &query.after)?;
     let merge = Merge::new(
         cart,
         guest,
@@ -107,6 +110,7 @@ pub async fn merge_carts(
         strict,
         header(&headers, IDEMPOTENCY_KEY)?,
         terms_in(&extract::body(body).await)?,
+        after,
     )?;
     // An HTTP request follows no other, whatever connection it comes on.
     let no_writes = OwnWrites::new(&shared.limits);

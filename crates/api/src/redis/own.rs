@@ -15,8 +15,7 @@ const CART_GET: &str = "CART.GET key [R n] [STRICT] [AFTER token]...";
 const CART_WRITE: &str =
     "CART.WRITE key [CONTEXT c] [W n] [ID k] (ADD item n | SET item n | REMOVE item | CLEAR)...";
 const CART_ADD: &str = "CART.ADD key item n [ID k] [W n]";
-const CART_MERGE: &str =
-    "CART.MERGE key guest [W n] [ID k] [STRICT] [PLAIN count field...] [ITEMS count item...] [MAX]";
+const CART_MERGE: &str = "CART.MERGE key guest [W n] [ID k] [STRICT] [AFTER token]... [PLAIN count field...] [ITEMS count item...] [MAX]";
 const OBJ_GET: &str = "OBJ.GET key [R n] [STRICT] [AFTER token]... [PAGE p]";
 const OBJ_PUT: &str = "OBJ.PUT key value [CONTEXT c] [W n] [ID k]";
 const OBJ_DEL: &str = "OBJ.DEL key context [W n] [ID k]";
@@ -123,12 +122,16 @@ pub fn cart_merge(checker: &Checker, args: Args) -> Parsed {
         Key::new(Space::Cart, args[1])?,
     );
     let (mut options, mut rest) = (Options::default(), &args[2..]);
-    let (mut strict, mut terms) = (false, Terms::default());
+    let (mut strict, mut terms, mut tokens) = (false, Terms::default(), Vec::new());
     while let [word, later @ ..] = options.take(checker, rest)? {
         rest = later;
         match counted(later) {
             _ if is(word, "strict") => strict = true,
             _ if is(word, "max") => terms.takes_larger = true,
+            _ if let ([token, later @ ..], true) = (later, is(word, "after")) => {
+                tokens.push(token);
+                rest = later;
+            }
             Some((names, later)) if is(word, "plain") && terms.plain.is_empty() => {
                 (terms.plain, rest) = (check::items(names)?, later)
             }
@@ -141,7 +144,8 @@ pub fn cart_merge(checker: &Checker, args: Args) -> Parsed {
     if options.context.is_some() {
         return out_of_place(b"CONTEXT", CART_MERGE);
     }
-    Merge::new(cart, guest, options.w, strict, options.id, terms).map(Work::Merge)
+    let after = checker.after(&guest, &tokens)?;
+    Merge::new(cart, guest, options.w, strict, options.id, terms, after).map(Work::Merge)
 }
 
 /// So many words as the first says, and the rest.

@@ -274,7 +274,7 @@ fn merge_when_all_are_back(redis: &mut Redis, command: &str) -> Result<String> {
 }
 
 fn merge_in_the_end(redis: &mut Redis, command: &str) -> Result<()> {
-    // Its correction of the guest's cart is a write, which is degraded while an owner still seems to be missing.
+    // It writes to the guest's cart, which is degraded while an owner still seems to be missing.
     wait_for("a merge that is not degraded", PATIENCE, || {
         let reply = merge_when_all_are_back(redis, command)?;
         anyhow::ensure!(reply != "[:1 $-1]");
@@ -369,7 +369,7 @@ fn stop_a_merge_halfway(cluster: &mut Cluster) -> Result<usize> {
 }
 
 #[test]
-fn a_retry_after_a_crash_follows_what_the_guest_has_set_and_removed() -> Result<()> {
+fn a_retry_after_a_crash_brings_the_guests_later_writes_and_takes_nothing_back() -> Result<()> {
     let mut cluster = three_nodes()?;
     let n = stop_a_merge_halfway(&mut cluster)?;
     let mut redis = Redis::connect(cluster.node(WEST).redis_addr)?;
@@ -385,7 +385,10 @@ fn a_retry_after_a_crash_follows_what_the_guest_has_set_and_removed() -> Result<
         redis.call(&edit.replace('#', &n.to_string()))?;
     }
     merge_in_the_end(&mut redis, &format!("CART.MERGE ada{n} guest{n} ID login"))?;
-    assert_eq!(redis.say(&format!("HGETALL ada{n}"))?, "[mug 12 tea 3]");
+    assert_eq!(
+        redis.say(&format!("HGETALL ada{n}"))?,
+        "[mug 12 tea 5 tv 1]"
+    );
     assert_eq!(redis.say(&format!("EXISTS guest{n} bob"))?, ":0");
     Ok(())
 }
@@ -520,41 +523,41 @@ fn in_the_end(cluster: &mut Cluster, shopper: &str) -> Result<Value> {
     })
 }
 
+/// The guest has two mugs and two pens, and is edited on one side of a cut and then merged through the `mergers`. Gives the shopper's
+/// items if those merges get no token, and if they get the edit's.
+fn edit_and_merge_in_a_cut(editor: &str, edit: Value, mergers: &[&str]) -> Result<Value> {
+    let story = |has_token: bool| {
+        let (mut cluster, context) = with_two_of_each_and_a_cut(&["mug", "pen"])?;
+        let mut http = cluster.client(editor);
+        let receipt = http.change("guest?w=1", &context, edit.clone())?.json()?;
+        let mut path = "/v1/carts/ada/merge-from/guest?w=1".to_owned();
+        if has_token {
+            path += &format!("&after={}", receipt["token"].as_str().unwrap());
+        }
+        for node in mergers {
+            cluster.client(node).send("POST", &path, &[], &[])?.json()?;
+        }
+        Ok(in_the_end(&mut cluster, "ada")?["items"].take())
+    };
+    [false, true].into_iter().map(story).collect()
+}
+
 #[test]
-fn a_merge_in_a_cut_does_not_bring_back_what_the_guest_removed() -> Result<()> {
-    let (mut cluster, context) = with_two_of_each_and_a_cut(&["mug", "pen"])?;
-    write_alone(
-        &cluster,
-        NODE,
-        &context,
-        json!({"op": "remove", "item": "mug"}),
-    )?;
-    merge_alone(&cluster, WEST, "ada")?;
-    let cart = in_the_end(&mut cluster, "ada")?;
+fn a_merge_in_a_cut_brings_what_the_guest_removed_unless_it_has_the_token() -> Result<()> {
+    let removal = json!({"op": "remove", "item": "mug"});
     assert_eq!(
-        cart["items"],
-        json!({"pen": 2}),
-        "the merge brought back a removed item"
+        edit_and_merge_in_a_cut(NODE, removal, &[WEST])?,
+        json!([{"mug": 2, "pen": 2}, {"pen": 2}])
     );
     Ok(())
 }
 
 #[test]
-fn merges_on_both_sides_of_a_cut_count_a_line_once() -> Result<()> {
-    let (mut cluster, context) = with_a_guest_and_a_cut()?;
-    write_alone(
-        &cluster,
-        NODE,
-        &context,
-        json!({"op": "set", "item": "mug", "quantity": 3}),
-    )?;
-    merge_alone(&cluster, WEST, "ada")?;
-    merge_alone(&cluster, NODE, "ada")?;
-    let cart = in_the_end(&mut cluster, "ada")?;
+fn merges_on_both_sides_of_a_cut_count_a_changed_line_once_if_they_have_the_token() -> Result<()> {
+    let set = json!({"op": "set", "item": "mug", "quantity": 3});
     assert_eq!(
-        cart["items"],
-        json!({"mug": 3}),
-        "the line was merged twice"
+        edit_and_merge_in_a_cut(NODE, set, &[WEST, NODE])?,
+        json!([{"mug": 5, "pen": 2}, {"mug": 3, "pen": 2}])
     );
     Ok(())
 }
@@ -619,16 +622,12 @@ fn a_merge_that_is_retried_with_its_key_leaves_what_the_guest_has_added_since() 
 
 /// The removal is on one owner alone, and the other two make a quorum without it.
 #[test]
-fn a_merge_beside_a_cut_does_not_bring_back_what_the_guest_removed_beyond_it() -> Result<()> {
-    let (mut cluster, context) = with_two_of_each_and_a_cut(&["mug", "pen"])?;
-    write_alone(
-        &cluster,
-        WEST,
-        &context,
-        json!({"op": "remove", "item": "mug"}),
-    )?;
-    merge_alone(&cluster, NODE, "ada")?;
-    assert_eq!(in_the_end(&mut cluster, "ada")?["items"], json!({"pen": 2}));
+fn a_merge_beside_a_cut_brings_what_was_removed_beyond_it_unless_it_has_the_token() -> Result<()> {
+    let removal = json!({"op": "remove", "item": "mug"});
+    assert_eq!(
+        edit_and_merge_in_a_cut(WEST, removal, &[NODE])?,
+        json!([{"mug": 2, "pen": 2}, {"pen": 2}])
+    );
     Ok(())
 }
 

@@ -1,4 +1,4 @@
-//! A merge is saved on either side of a split, and the store corrects it afterwards without being asked.
+//! A merge is saved on either side of a split, and nothing is taken back afterwards.
 
 use anyhow::{Result, ensure};
 use cartwheel_harness::{Cluster, Spec};
@@ -24,7 +24,11 @@ fn fill_guest(cluster: &Cluster) -> Result<Value> {
 }
 
 fn merge(cluster: &Cluster, node: &str, shopper: &str) -> Result<Value> {
-    let path = format!("/v1/carts/{shopper}/merge-from/guest");
+    merge_with(cluster, node, shopper, "")
+}
+
+fn merge_with(cluster: &Cluster, node: &str, shopper: &str, query: &str) -> Result<Value> {
+    let path = format!("/v1/carts/{shopper}/merge-from/guest{query}");
     cluster.client(node).send("POST", &path, &[], &[])?.json()
 }
 
@@ -37,53 +41,100 @@ fn wait_for_items(cluster: &mut Cluster, key: &str, items: Value) -> Result<()> 
     })
 }
 
+/// The query that passes a write's token, or none.
+fn after(receipt: &Value, has_token: bool) -> String {
+    match receipt["token"].as_str().filter(|_| has_token) {
+        Some(token) => format!("?after={token}"),
+        None => String::new(),
+    }
+}
+
 #[test]
-fn two_sides_merge_into_two_carts_and_both_keep_what_was_not_removed() -> Result<()> {
-    let mut cluster = six_nodes()?;
-    let context = fill_guest(&cluster)?;
-    cluster.cut_off(&cluster.names_in("west"))?;
-    let removal = json!({"op": "remove", "item": "hat"});
-    (cluster.client(NODE).change("guest", &context, removal)?).json()?;
-    assert_eq!(merge(&cluster, "west-1", "ada")?["degraded"], true);
-    merge(&cluster, NODE, "bob")?;
-    let mut west = cluster.client("west-1");
-    assert_eq!(
-        west.cart("ada")?.json()?["items"],
-        json!({"hat": 1, "mug": 2})
-    );
-    assert_eq!(west.cart("guest")?.json()?["items"], json!({}));
-    west.add("guest", "mug", 7)?.json()?;
-    cluster.heal()?;
-    wait_for_items(&mut cluster, "ada", json!({"mug": 2}))?;
-    wait_for_items(&mut cluster, "bob", json!({"mug": 2}))?;
-    wait_for_items(&mut cluster, "guest", json!({"mug": 7}))
+fn two_sides_merge_into_two_carts_and_each_keeps_what_it_did_not_know_was_removed() -> Result<()> {
+    for (has_token, adas) in [
+        (false, json!({"hat": 1, "mug": 2})),
+        (true, json!({"mug": 2})),
+    ] {
+        let mut cluster = six_nodes()?;
+        let context = fill_guest(&cluster)?;
+        cluster.cut_off(&cluster.names_in("west"))?;
+        let removal = json!({"op": "remove", "item": "hat"});
+        let receipt = (cluster.client(NODE).change("guest", &context, removal)?).json()?;
+        let merged = merge_with(&cluster, "west-1", "ada", &after(&receipt, has_token))?;
+        assert_eq!(merged["degraded"], true);
+        merge(&cluster, NODE, "bob")?;
+        let mut west = cluster.client("west-1");
+        assert_eq!(west.cart("ada")?.json()?["items"], adas);
+        assert_eq!(west.cart("guest")?.json()?["items"].get("mug"), None);
+        west.add("guest", "mug", 7)?.json()?;
+        cluster.heal()?;
+        cluster.settle()?;
+        wait_for_items(&mut cluster, "guest", json!({"mug": 7}))?;
+        wait_for_items(&mut cluster, "ada", adas)?;
+        wait_for_items(&mut cluster, "bob", json!({"mug": 2}))?;
+    }
+    Ok(())
 }
 
 /// Every owner of the guest's cart is in reach of the merge. Only the fallbacks that have the removal are not.
 #[test]
-fn a_merge_follows_a_removal_that_only_fallbacks_have() -> Result<()> {
-    let mut cluster = six_nodes()?;
-    let owners = cluster.owners("carts/guest")?;
-    let mut fallbacks = cluster.names();
-    fallbacks.retain(|name| !owners.contains(name));
-    fallbacks.truncate(2);
-    let context = fill_guest(&cluster)?;
-    cluster.cut_off(&fallbacks)?;
-    let removal = json!({"op": "remove", "item": "mug"});
-    let mut beyond = cluster.client(&fallbacks[0]);
-    beyond.change("guest", &context, removal)?.json()?;
-    merge(&cluster, &owners[0], "ada")?;
-    let uncorrected = cluster.client(&owners[0]).cart("ada")?.json()?;
-    assert_eq!(uncorrected["items"], json!({"hat": 1, "mug": 2}));
-    for owner in &owners {
-        cluster.kill(owner)?;
-        cluster.restart(owner)?;
+fn a_merge_follows_a_removal_that_only_fallbacks_have_if_it_gets_the_token() -> Result<()> {
+    for (has_token, adas) in [
+        (false, json!({"hat": 1, "mug": 2})),
+        (true, json!({"hat": 1})),
+    ] {
+        let mut cluster = six_nodes()?;
+        let owners = cluster.owners("carts/guest")?;
+        let mut fallbacks = cluster.names();
+        fallbacks.retain(|name| !owners.contains(name));
+        fallbacks.truncate(2);
+        let context = fill_guest(&cluster)?;
+        cluster.cut_off(&fallbacks)?;
+        let removal = json!({"op": "remove", "item": "mug"});
+        let mut beyond = cluster.client(&fallbacks[0]);
+        let receipt = beyond.change("guest", &context, removal)?.json()?;
+        let merged = merge_with(&cluster, &owners[0], "ada", &after(&receipt, has_token))?;
+        assert!(merged["degraded"] == true || !has_token);
+        assert_eq!(
+            cluster.client(&owners[0]).cart("ada")?.json()?["items"],
+            adas
+        );
+        for owner in &owners {
+            cluster.kill(owner)?;
+            cluster.restart(owner)?;
+        }
+        cluster.heal()?;
+        cluster.settle()?;
+        wait_for_items(&mut cluster, "guest", json!({}))?;
+        wait_for_items(&mut cluster, "ada", adas)?;
     }
-    cluster.heal()?;
-    wait_for_items(&mut cluster, "ada", json!({"hat": 1}))
+    Ok(())
 }
 
-/// With a data center down no move can be closed, so the guest's row has its lines throughout.
+#[test]
+fn a_merge_over_redis_takes_the_tokens_of_the_guests_writes_and_no_others() -> Result<()> {
+    let mut cluster = six_nodes()?;
+    let context = fill_guest(&cluster)?;
+    cluster.cut_off(&cluster.names_in("west"))?;
+    let (mut west, mut redis) = (cluster.client("west-1"), redis(&cluster)?);
+    let mut tokens = String::new();
+    for item in ["hat", "mug"] {
+        let removal = json!({"op": "remove", "item": item});
+        let receipt = west.change("guest", &context, removal)?.json()?;
+        tokens += &format!(" AFTER {}", receipt["token"].as_str().unwrap());
+    }
+    redis.call("HINCRBY guest pen 1")?;
+    assert_has(redis.say(&format!("CART.MERGE guest ada{tokens}"))?, "-ERR");
+    assert_has(redis.say("CART.MERGE ada guest AFTER")?, "-ERR syntax");
+    assert_has(
+        redis.say(&format!("CART.MERGE ada guest STRICT{tokens}"))?,
+        "-UNAVAILABLE",
+    );
+    assert_has(redis.say(&format!("CART.MERGE ada guest{tokens}"))?, "[:1 ");
+    assert_eq!(redis.say("HGETALL ada")?, "[pen 1]");
+    Ok(())
+}
+
 #[test]
 fn moved_lines_show_to_no_command_and_no_command_takes_them_from_the_shopper() -> Result<()> {
     let mut cluster = six_nodes()?;
@@ -114,7 +165,6 @@ fn moved_lines_show_to_no_command_and_no_command_takes_them_from_the_shopper() -
     (cluster.client(NODE).change("guest", &context, tidying)?).json()?;
     west.iter().try_for_each(|node| cluster.restart(node))?;
     cluster.settle()?;
-    // A merge makes any correction that is due.
     merge(&cluster, NODE, "ada")?;
     assert_eq!(redis.say("HGETALL ada")?, "[hat 1 mug 2 note gift tea 9]");
     Ok(())
@@ -145,7 +195,7 @@ fn no_way_to_empty_a_guests_cart_beyond_a_cut_takes_a_line_from_the_shopper() ->
             .send("POST", &path, &[], &[])?
             .json()
     };
-    // This one comes before its login, and shows that corrections are made.
+    // This one comes before its login, which cannot see it.
     shop.call("HDEL d hat")?;
     for (guest, commands) in ways {
         cluster.client("west-1").add(guest, "pen", 1)?.json()?;
@@ -156,9 +206,7 @@ fn no_way_to_empty_a_guests_cart_beyond_a_cut_takes_a_line_from_the_shopper() ->
     }
     cluster.heal()?;
     cluster.settle()?;
-    wait_for_items(&mut cluster, "of-d", json!({"mug": 1, "pen": 1}))?;
-    for guest in ["a", "b", "c"] {
-        // A merge makes any correction that is due.
+    for (guest, _) in ways {
         cluster.wait_for("a strict merge", |it| log_in(it, guest, "?strict=true"))?;
         let all = json!({"hat": 1, "mug": 1, "pen": 1});
         wait_for_items(&mut cluster, &format!("of-{guest}"), all)?;
@@ -166,7 +214,6 @@ fn no_way_to_empty_a_guests_cart_beyond_a_cut_takes_a_line_from_the_shopper() ->
     Ok(())
 }
 
-/// With a data center down the move stays open.
 #[test]
 fn removing_a_line_with_a_context_from_before_the_merge_leaves_it_to_the_shopper() -> Result<()> {
     let mut cluster = crate::three_nodes()?;
@@ -176,7 +223,6 @@ fn removing_a_line_with_a_context_from_before_the_merge_leaves_it_to_the_shopper
     let removal = json!({"op": "remove", "item": "hat"});
     let mut central = cluster.client("central-1");
     central.change("guest", &context, removal)?.json()?;
-    // A merge makes any correction that is due.
     merge(&cluster, NODE, "ada")?;
     let cart = central.cart("ada")?.json()?;
     assert_eq!(cart["items"], json!({"hat": 1, "mug": 2}));

@@ -2,7 +2,7 @@
 //!
 //! A merge that stops halfway leaves a line in both carts, and the shopper may remove either copy. No later merge may then take the other.
 
-use super::{Attempt, Claim, Entry, Step, claims_in, replaced};
+use super::{Attempt, Entry, Step, claims_in};
 use crate::graft::{derived_actor, images_among};
 use crate::labels::{Kind, Label};
 use crate::moves::{among, meet};
@@ -33,7 +33,7 @@ impl Receiver {
     ) -> bool {
         let dots = Row::killing(sent.live_spans());
         let had = among(&self.shown, &dots);
-        // A move that has been closed leaves the dots of its graft dead.
+        // A merge out of it leaves the dots of its graft dead there.
         let onward = Row::killing(sent.graft(key).live_spans());
         let is_closed = meet(&onward, &self.shown);
         if !had.has_contents() {
@@ -112,19 +112,6 @@ impl Attempt {
         items(lines).filter(|it| self.terms.takes_larger || self.terms.plain.contains(*it))
     }
 
-    /// Those of the `staying` lines by which `max` raises the cart's, if every node knows of moves that [stay](crate::moves::Notes::stays).
-    pub(super) fn raising(&self, cart: &Receiver, staying: &Row) -> Row {
-        if !(self.terms.takes_larger && self.are_removals_dated) {
-            return Row::default();
-        }
-        let sent = self
-            .terms
-            .fit(&staying.graft(&self.guest), staying, &cart.shown);
-        let sent = sent.without(&cart.shown.ended());
-        let raises = |item: &&[u8]| sent.has_line(item) && !self.terms.plain.contains(*item);
-        with_details(staying, &Vec::from_iter(items(staying).filter(raises)))
-    }
-
     /// Gives spurned lines new dots in the guest's cart, so that they can move again. A retry does not, since the shopper may have bought them.
     pub(super) fn renewing(
         &mut self,
@@ -166,30 +153,6 @@ impl Attempt {
         }
         parts.push(old.before(&Row::killing(plain)).graft(AGAIN.as_bytes()));
         Some(Step::Claim(Row::merge_all(&mut parts)))
-    }
-
-    /// The part of a `surplus` that the cart has moved on, and that is `live` in the guest's, where a lowering takes it. It may have come
-    /// back as the very units which that lowering has left, and corrections would follow it there.
-    pub(super) fn gone_on(&self, cart: &Receiver, live: &Row, surplus: &Row) -> Row {
-        let moved = among(surplus, &cart.shown.hidden_by_moves().unwrap_or_default());
-        Row::killing(images_among(&self.guest, live, &moved))
-    }
-
-    /// What an earlier claim brought, and this attempt leaves to the shopper although it has ended in the guest's cart. Only the retry
-    /// of a whole merge follows a removal. Any merge follows a new quantity that it brings itself.
-    pub(super) fn not_followed(&self, claim: &Claim, guest: &Row) -> Row {
-        let is_retry = claim.request == self.request() && self.terms.items.is_none();
-        if is_retry && !guest.dead().covers(&claim.dots) {
-            return Row::default();
-        }
-        let own = guest.only_fields(
-            guest
-                .lines()
-                .map(|it| it.field)
-                .filter(|it| self.terms.include(it)),
-        );
-        let ended = among(&claim.dots, &guest.ended()).without(&replaced(&own));
-        Row::killing(images_among(&self.guest, &ended, &claim.brought))
     }
 }
 

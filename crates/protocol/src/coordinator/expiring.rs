@@ -2,7 +2,6 @@
 //!
 //! The node makes these writes, and the sweep's reads, as a client of itself.
 
-use cartwheel_causal::Change;
 use cartwheel_ring::Key;
 use smallvec::SmallVec;
 
@@ -22,8 +21,7 @@ const MAX_SWEEPS: usize = 512;
 pub(super) struct Expiries {
     /// The writes that are to begin during the present event.
     arriving: Vec<(Held, Ending)>,
-    /// With the rest of the ending, while the write is one of those that come first.
-    saving: Map<Ticket, (Held, Option<Ending>)>,
+    saving: Map<Ticket, Held>,
     /// How many readers `saving` has.
     readers: usize,
     sweeps: Map<Ticket, Key>,
@@ -100,19 +98,12 @@ impl Expiries {
     }
 
     pub fn start_writes(&mut self, local: &mut Local, convoys: &mut WriteConvoys) {
-        for (held, mut ending) in self.arriving.drain(..) {
+        for (held, ending) in self.arriving.drain(..) {
             let (ticket, w) = (own_ticket(local), Some(majority(local, local.settings.w)));
-            let (key, changes, rest) = match ending.first.pop() {
-                Some((key, delta)) => {
-                    local.counters.merges_corrected += u64::from(key != held.question.key);
-                    (key, vec![Change::Graft(delta.into())], Some(ending))
-                }
-                None => (held.question.key.clone(), ending.changes, None),
-            };
-            let write = Write::of(key, Edit::Cart(changes));
+            let write = Write::of(held.question.key.clone(), Edit::Cart(ending.changes));
             Writer::start(local, convoys, ticket, Write { w, ..write }, local.now);
             self.readers += held.readers.len();
-            self.saving.insert(ticket, (held, rest));
+            self.saving.insert(ticket, held);
         }
     }
 
@@ -128,13 +119,10 @@ impl Expiries {
         if let Some(key) = self.sweeps.remove(&ticket) {
             self.swept_keys.remove(&key);
         }
-        let Some((held, rest)) = self.saving.remove(&ticket) else {
+        let Some(held) = self.saving.remove(&ticket) else {
             return;
         };
         self.readers -= held.readers.len();
-        if let (Some(Reply::Saved(_)), Some(rest)) = (&reply, rest) {
-            return self.arriving.push((held, rest));
-        }
         let Held {
             question,
             readers,

@@ -76,18 +76,8 @@ impl Stamping {
 
     /// A graft asks no home for dots, so which cart it joins is left to its merge's read, or else to its replicas and readers.
     pub fn stamp_graft(&mut self, plan: &Plan, empties: bool) {
-        // To the guest's cart, a merge is the removal of the lines that it moves.
-        if let Some(clearing) = plan.graft().filter(|it| it.has_moves())
-            && let Some(occasion) = &mut self.occasion
-        {
-            self.empties = empties;
-            occasion.ends_first = clearing
-                .hiding_moves()
-                .hidden_by_moves()
-                .unwrap_or_default();
-        }
-        let has_lines =
-            |it: &&Row| !it.has_moves() && it.live_stamps().any(|it| !is_expiry_field(it.0));
+        self.empties = empties;
+        let has_lines = |it: &&Row| it.live_stamps().any(|it| !is_expiry_field(it.0));
         if let Some((graft, occasion)) = plan.graft().filter(has_lines).zip(self.occasion.as_mut())
         {
             occasion.ends_first = graft.ended();

@@ -2,12 +2,12 @@
 //!
 //! An [`Attempt`] has the rules, and this module makes its reads and writes. Claims are saved on a majority of the
 //! guest's owners, and that cart is read from a majority, so of two attempts one sees the other. With fewer in reach the merge is
-//! degraded, and moves what it can see. Either way it leaves [a record](Moves), by which the store corrects it.
+//! degraded, and moves what it can see. Nothing is taken back afterwards.
 //!
 //! Both carts are held (`holds.rs`) for the last read and the writes that follow from it, so no edit in this data center comes between.
 //! The shopper's deadline can, and `remainder.rs` makes up for that.
 
-use cartwheel_causal::{Attempt, Change, KeyType, Moves, Receiver, Row, Step, Terms, Timestamp};
+use cartwheel_causal::{Attempt, Change, Context, KeyType, Receiver, Row, Step, Terms, Timestamp};
 use cartwheel_ring::Key;
 
 use super::holds::Holds;
@@ -27,7 +27,7 @@ const DEGRADED_LEEWAY: usize = 4;
 #[derive(Debug, thiserror::Error)]
 pub enum Inexact {
     #[error(
-        "too few owners of the guest's cart are in reach and caught up; this attempt moved nothing, so try again later"
+        "too few owners of the guest's cart are in reach and caught up, or they lack a write that after names; this attempt moved nothing, so try again later"
     )]
     OwnerMissing,
     #[error(
@@ -90,6 +90,8 @@ pub struct Merge {
     pub strict: bool,
     pub idempotency_key: Option<Vec<u8>>,
     pub terms: Terms,
+    /// As [`Read::after`], for the guest's cart. What those writes have ended stays behind, even if they are out of reach.
+    pub after: Row,
 }
 
 /// The outcome of a merge.
@@ -118,9 +120,7 @@ struct Move<Permit> {
     /// Says which cart the graft joins, if a read could tell.
     stamp: Option<Change>,
     remainder: Option<Box<Remainder>>,
-    clearing: Row,
-    /// The clearing leaves no line that the guest had when the attempt began.
-    empties: bool,
+    clearing: Option<Write>,
     leaves_claimed_lines: bool,
     _permit: Permit,
 }
@@ -146,8 +146,8 @@ impl Merge {
             random,
         );
         attempt.terms = self.terms.clone();
-        attempt.are_removals_dated = door.level() >= Level::V12;
-        let mut planned = match self.claim(door, holds, &mut attempt).await {
+        attempt.known_ended = self.after.ended();
+        let planned = match self.claim(door, holds, &mut attempt).await {
             Ok(planned) => planned,
             Err(failure) => {
                 holds.release(door).await;
@@ -156,11 +156,12 @@ impl Merge {
                 return Err(failure);
             }
         };
-        let write = |key: &Key, delta: Row, stamp: Option<Change>| {
-            let changes = [Change::Graft(delta.into())].into_iter().chain(stamp);
+        let grafting = |delta: Row| {
+            let changes = [Change::Graft(delta.into())].into_iter();
+            let edit = Edit::Cart(changes.chain(planned.stamp.clone()).collect());
             Write {
                 w: self.w,
-                ..Write::of(key.clone(), Edit::Cart(changes.collect()))
+                ..Write::of(self.cart.clone(), edit)
             }
         };
         let mut merged = Merged {
@@ -169,35 +170,25 @@ impl Merge {
             has_left_lines: planned.leaves_claimed_lines,
         };
         if !planned.graft.is_empty() {
-            let mut saved = holds
-                .write(
-                    door,
-                    write(&self.cart, planned.graft, planned.stamp.clone()),
-                )
-                .await?;
+            let mut saved = holds.write(door, grafting(planned.graft)).await?;
             door.remember(&self.cart, &mut saved);
             merged.degraded |= saved.degraded;
             if let Some(remainder) = planned.remainder
                 && (remainder.is_due(door, &self.cart, &mut merged.degraded)).await
             {
                 let token = saved.token;
-                saved = (door.write(write(&self.cart, remainder.lines, planned.stamp))).await?;
+                saved = door.write(grafting(remainder.lines)).await?;
                 door.remember(&self.cart, &mut saved);
                 merged.degraded |= saved.degraded;
                 saved.token = saved.token.merge(&token);
-                planned.clearing = attempt.having_sent_all(planned.clearing);
             }
             merged.saved = Some(saved);
         }
-        if !planned.clearing.is_empty() {
-            let mut write = write(&self.guest, planned.clearing, None);
-            write.empties = planned.empties;
-            // A later edit of the guest's cart spares the shopper's lines only if it meets the move.
-            if !merged.degraded {
-                write.w = self.w.map(|w| w.max(majority(door)));
-            }
-            let mut saved = holds.write(door, write).await?;
-            saved.delta = saved.delta.hiding_moves().into_owned();
+        if let Some(mut clearing) = planned.clearing {
+            // The next merge must find the receipt, or the claim.
+            let least = if merged.degraded { 1 } else { majority(door) };
+            clearing.w = self.w.map(|w| w.max(least));
+            let mut saved = holds.write(door, clearing).await?;
             door.remember(&self.guest, &mut saved);
             merged.degraded |= saved.degraded;
         }
@@ -214,7 +205,7 @@ impl Merge {
         // A degraded read may miss the attempt's own claims.
         let mut claims = Row::default();
         let [to_guest, to_cart] = [&self.guest, &self.cart].map(|it| door.own_writes_so_far(it));
-        let (mut first_lines, mut chosen) = (None, Row::default());
+        let mut first_lines = None;
         for reads in 0..MOST_READS {
             attempt.takes_latecomers = reads < READS_FOR_LATECOMERS;
             let began = door.timestamp();
@@ -230,18 +221,14 @@ impl Merge {
             }
             attempt.is_degraded |= carts.guest.degraded;
             let moment = &carts.guest.moment;
-            attempt.has_missed_an_owner |= moment.misses_an_owner;
             let stored = moment.revealing_moves(guest).merge(&claims);
-            let now = moment
-                .clocks
-                .map_or_else(|| door.timestamp(), |clocks| clocks.latest);
             let receiver = carts.shopper.as_ref().map(|it| Receiver {
                 shown: (*it.decoded).clone(),
                 expired: it.moment.hidden().clone(),
                 // The small side of a split may have removed what a majority shows.
                 is_degraded: it.degraded || it.moment.misses_an_owner || carts.lacks_an_owner,
             });
-            match attempt.next_into(&receiver.unwrap_or_default(), &stored, moment.hidden(), now) {
+            match attempt.next_into(&receiver.unwrap_or_default(), &stored, moment.hidden()) {
                 Step::Yield => return Err(Inexact::Contested.into()),
                 Step::Claim(claim) => {
                     claims = claims.merge(&claim);
@@ -278,24 +265,9 @@ impl Merge {
                         }
                         check_room(shopper, &graft, limit)?;
                     }
-                    // A sweep would soon do this, but the shopper must not see a new quantity beside the one that it replaced.
-                    if !attempt.is_degraded
-                        && let Some(correction) =
-                            Moves::of(&stored).correction(self.cart.as_bytes())
-                    {
-                        if !chosen.covers(&correction.chosen) {
-                            chosen = chosen.merge(&correction.chosen);
-                            holds.release(door).await;
-                            attempt.is_degraded =
-                                self.save_claim(door, correction.chosen, false).await?;
-                            continue;
-                        }
-                        graft = graft.merge(&correction.taking);
-                        clearing = clearing.merge(&correction.taken);
-                    }
                     let after = stored.merge(&clearing);
                     let remainder = whole.zip(carts.shopper.as_ref()).and_then(|(whole, it)| {
-                        let moved = guest.without(&Row::killing(after.hiding_moves().live_spans()));
+                        let moved = Attempt::lines_ended_by(guest, &clearing);
                         let leaving = whole.only_fields(moved.lines().map(|line| line.field));
                         Remainder::of(&self.terms, &leaving, &graft, [&carts.guest, it], began)
                     });
@@ -306,18 +278,21 @@ impl Merge {
                     if empties
                         && attempt.has_claimed()
                         && !attempt.is_degraded
-                        && moment.clocks.is_some()
+                        && let Some(clocks) = moment.clocks
                     {
-                        clearing = clearing.merge(&cartwheel_expiry::after_a_login(&after, now));
+                        clearing =
+                            clearing.merge(&cartwheel_expiry::after_a_login(&after, clocks.latest));
                     }
                     return Ok(Move {
-                        empties,
                         leaves_claimed_lines: attempt.claims_any_of(&left)
                             || attempt.has_left_any_of(&left, &stored),
                         graft,
                         stamp: shopper.and_then(|it| it.moment.stamping(Some(&it.decoded), None)),
                         remainder: remainder.map(Box::new),
-                        clearing,
+                        clearing: (!clearing.is_empty()).then(|| Write {
+                            empties,
+                            ..last_write(self.guest.clone(), guest, clearing)
+                        }),
                         _permit: carts._permit,
                     });
                 }
@@ -368,6 +343,7 @@ impl Merge {
                 r: Some(majority(door)),
                 strict: self.strict,
                 is_for_edit: with_shopper,
+                after: self.after.clone(),
                 evidence: Evidence::Clocks,
                 ..Read::of(self.guest.clone())
             };
@@ -423,6 +399,18 @@ impl Merge {
                 }
             }
         }
+    }
+}
+
+/// The write that saves a `clearing`. To the `guest`'s cart, it is a clear by a client who has seen only the lines that move.
+pub fn last_write(key: Key, guest: &Row, clearing: Row) -> Write {
+    let moved = Attempt::lines_ended_by(guest, &clearing);
+    let context = (!moved.is_empty()).then(|| Context::of(&moved));
+    let clear = context.is_some().then_some(Change::Clear);
+    let changes = clear.into_iter().chain([Change::Graft(clearing.into())]);
+    Write {
+        context,
+        ..Write::of(key, Edit::Cart(changes.collect()))
     }
 }
 

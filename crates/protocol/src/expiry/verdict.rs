@@ -2,12 +2,10 @@
 
 use cartwheel_causal::{Change, Moves, Row, Timestamp};
 use cartwheel_expiry::{Epitaph, Taking};
-use cartwheel_ring::Key;
 
 use super::records::{DESTROYED, FIELDS, Lapse, Record, shown_expiries};
 use super::timeline::Timeline;
-use super::{Clocks, Evidence, Moment, RENEWAL_GRACE};
-use crate::time::millis;
+use super::{Clocks, Evidence, Moment};
 
 /// All that a read has found out.
 #[derive(Clone, Copy)]
@@ -44,8 +42,6 @@ pub(crate) enum Verdict {
 /// A write that must be saved before a read is answered.
 pub(crate) struct Ending {
     pub changes: Vec<Change>,
-    /// The deltas that must be saved before it, one by one from the last, to correct this cart's merges.
-    pub first: Vec<(Key, Row)>,
     /// Whether it destroys a cart that has expired, and then whether any line outlives that.
     pub survivors: Option<bool>,
     /// How the cart has ended, if it is the first write to say that a deadline has passed.
@@ -57,7 +53,6 @@ impl Ending {
     fn merging(row: Row) -> Self {
         Self {
             changes: vec![Change::Graft(row.into())],
-            first: Vec::new(),
             survivors: None,
             news: None,
         }
@@ -102,7 +97,7 @@ pub(crate) fn judge(findings: &Findings) -> Verdict {
     }
 
     if findings.evidence == Evidence::Sweep {
-        return (sweep_moves(findings).or_else(|| sweep(findings))).map_or_else(show, save);
+        return sweep(findings).map_or_else(show, save);
     }
     let records = || row.only_fields(FIELDS.into_iter());
     if let Some(lapse) = timeline.missing_lapse() {
@@ -133,33 +128,14 @@ fn may_be_unsaved(findings: &Findings, expiry: &Row) -> bool {
     findings.missed_a_holder || findings.copies.iter().any(|copy| !copy.covers(expiry))
 }
 
-/// Corrects the merges that have moved this cart's lines, or closes them once none can have missed a write.
-fn sweep_moves(findings: &Findings) -> Option<Ending> {
-    let moves = Moves::of(findings.row);
-    let made = moves.last_made()?;
-    // A shop may be emptying the cart line by line just now, which takes nothing back once it has finished.
-    let age = millis(made.0.abs_diff(findings.own_clock.0));
-    if made >= findings.horizon && age < RENEWAL_GRACE {
-        return None;
-    }
-    let (mut first, mut parts) = (Vec::new(), Vec::new());
-    for correction in moves.corrections() {
-        first.extend(Key::from_bytes(&correction.cart).zip(Some(correction.taking)));
-        first.extend(Key::from_bytes(&correction.guest).zip(Some(correction.chosen)));
-        parts.push(correction.taken);
-    }
-    if made < findings.horizon {
-        parts.push((moves.prolonging(findings.horizon)).unwrap_or_else(|| moves.closing()));
-    }
-    (!parts.is_empty()).then(|| Ending {
-        first,
-        ..Ending::merging(Row::merge_all(&mut parts))
-    })
-}
-
 /// The next thing that a sweep has to do to a cart.
 fn sweep(findings: &Findings) -> Option<Ending> {
     let Findings { row, horizon, .. } = *findings;
+    if let closing = Moves::of(row).closing()
+        && !closing.is_empty()
+    {
+        return Some(Ending::merging(closing));
+    }
     if let Some(lines) = Taking::putting_back(row) {
         return Some(Ending::merging(lines));
     }
@@ -185,7 +161,6 @@ fn sweep(findings: &Findings) -> Option<Ending> {
     let dating = timeline.dating(findings.clocks.filter(|clocks| clocks.agree)?)?;
     Some(Ending {
         changes: vec![dating.assigning()],
-        first: Vec::new(),
         survivors: None,
         news: None,
     })

@@ -33,7 +33,6 @@ impl Turn<'_> {
     pub fn merge(&mut self, parcel: &Parcel, row: &Row) -> Result<Merged, StoreUnavailable> {
         let merged = self.store.merge(parcel, row)?;
         self.counters.dot_collisions += u64::from(merged.had_collision);
-        self.counters.merges_closed_early += u64::from(merged.closed_moves_early);
         self.partitions.note_rows(self.partition_of(&parcel.key));
         Ok(merged)
     }

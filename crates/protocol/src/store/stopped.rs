@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use cartwheel_causal::{Dot, Moves, Row, Timestamp};
+use cartwheel_causal::{Dot, Row, Timestamp};
 use cartwheel_disk::{Disk, DiskError};
 use cartwheel_expiry::timeline::Timeline;
 use cartwheel_ring::{Key, Members, Space};
@@ -22,8 +22,6 @@ const GENERATION_BYTES: usize = 5;
 /// Its methods take the key of a row's entry, and the value of that on each disk which has one, with the disk's place.
 pub struct StoppedCluster<'a> {
     disks: Vec<Stopped<'a>>,
-    /// By cart, what a sweep would take back because a merge missed a removal.
-    corrections: BTreeMap<Vec<u8>, Row>,
     /// The idempotency records of formats 4 and 5 in one partition, by key or by the hash that stands for it.
     old_records: BTreeMap<Vec<u8>, Vec<Receipt>>,
     partition_of_old_records: Vec<u8>,
@@ -73,7 +71,6 @@ impl<'a> StoppedCluster<'a> {
         };
         Ok(Self {
             disks: disks.iter().map(survey).collect::<Result<_, DiskError>>()?,
-            corrections: BTreeMap::new(),
             old_records: BTreeMap::new(),
             partition_of_old_records: Vec::new(),
         })
@@ -111,26 +108,6 @@ impl<'a> StoppedCluster<'a> {
         Ok(None)
     }
 
-    /// To be called for every row before any is shown, since a guest's cart can correct any other.
-    pub fn note_corrections(
-        &mut self,
-        entry: &[u8],
-        copies: &[(usize, Bytes)],
-    ) -> Result<(), DiskError> {
-        let mut has_moves = false;
-        for alike in copies.chunk_by(|a, b| a.1 == b.1) {
-            has_moves |= row_in(&alike[0].1)?.has_moves();
-        }
-        if has_moves && let Some(key) = Self::key_of(copies)? {
-            let (guest, _) = self.merge(&key, entry, copies)?;
-            for correction in Moves::of(&guest).corrections() {
-                let taken = self.corrections.entry(correction.cart).or_default();
-                *taken = taken.merge(&correction.taking);
-            }
-        }
-        Ok(())
-    }
-
     /// Lines that have expired by `now` are left out.
     pub fn show(
         &mut self,
@@ -139,7 +116,7 @@ impl<'a> StoppedCluster<'a> {
         copies: &[(usize, Bytes)],
         now: Timestamp,
     ) -> Result<Shown, DiskError> {
-        let (mut row, mut values) = self.merge(key, entry, copies)?;
+        let (row, mut values) = self.merge(key, entry, copies)?;
         if key.space() == Space::Object {
             let mut versions = Vec::new();
             for dot in row.without_duplicates().live_dots(Dot::FIRST) {
@@ -150,9 +127,6 @@ impl<'a> StoppedCluster<'a> {
                 );
             }
             return Ok(Shown::Object(versions));
-        }
-        if let Some(taken) = self.corrections.get(key.as_bytes()) {
-            row = tidied(row.merge(taken));
         }
         Ok(Shown::Cart(Timeline::at(&row, now).shown()))
     }

@@ -1,6 +1,6 @@
 //! A line that a merge has left with the guest moves with the next.
 
-use cartwheel_causal::{Change, Terms};
+use cartwheel_causal::{Change, Row, Terms};
 use cartwheel_protocol::errands::merge::Merge;
 use cartwheel_protocol::{Edit, Found, Level, Reply, Request, Write};
 use cartwheel_sim::{Cluster, Host, cart, seconds};
@@ -56,6 +56,7 @@ fn merge(cluster: &mut Cluster, host: Host, [from, to]: [&str; 2], terms: Terms)
         w: None,
         strict: false,
         idempotency_key: None,
+        after: Row::default(),
         terms,
     };
     run(cluster, host, &merge).unwrap().has_left_lines

@@ -21,6 +21,8 @@ const GUEST: &str = "guest";
 const ADA: &str = "ada";
 /// No fewer than the requests of a merge that meets no other.
 pub const STEPS: usize = 10;
+/// So many come before its graft.
+const READING_STEPS: usize = 8;
 
 #[derive(Debug)]
 struct Refused;
@@ -137,6 +139,7 @@ fn login(terms: Terms) -> Merge {
         w: None,
         strict: true,
         idempotency_key: None,
+        after: Row::default(),
         terms,
     }
 }
@@ -345,7 +348,7 @@ fn a_checkout_beside_a_merge_in_its_data_center_gets_no_line_that_moves() {
 }
 
 #[test]
-fn a_line_that_is_removed_out_of_turn_does_not_stay_in_the_other_cart() {
+fn a_line_that_is_removed_out_of_turn_moves_only_if_the_merge_has_read_by_then() {
     for step in 0..STEPS {
         let (mut cluster, [a, b, _]) = guest_with_mugs(Level::NEWEST);
         save(&mut cluster, a, cart(GUEST), None, adding("pen", 1));
@@ -356,7 +359,8 @@ fn a_line_that_is_removed_out_of_turn_does_not_stay_in_the_other_cart() {
             begin(cluster, b, removal(GUEST, &found));
         });
         cluster.run_for(seconds(30));
-        assert_eq!(units(&mut cluster, b"mug"), [0, 4 - removed], "step {step}");
+        let moved = if step < READING_STEPS { 4 - removed } else { 4 };
+        assert_eq!(units(&mut cluster, b"mug"), [0, moved], "step {step}");
     }
 }
 

@@ -1,10 +1,14 @@
-//! A merge that missed a write is corrected by the sweep, and nothing else takes a moved line from the shopper.
+//! Nothing takes a moved line from the shopper. A write that a merge missed counts as later, unless the merge has its token.
 
-use cartwheel_causal::{Attempt, Change, Row, Step};
-use cartwheel_protocol::{Deadline, Edit, Evidence, Found, Kind, Read, Reply, Request, Write};
+use cartwheel_causal::{
+    Assignment, Attempt, Change, MOVES_FIELD, Row, Span, Step, Terms, Timestamp,
+};
+use cartwheel_protocol::errands::merge::{Merge, last_write};
+use cartwheel_protocol::{Deadline, Edit, Evidence, Found, Read, Reply, Request, Saved, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, cart, millis, seconds};
 
+use crate::merge_races::run;
 use crate::{neighbours, nine};
 
 const GUEST: &str = "a guest's name";
@@ -27,19 +31,54 @@ pub fn shown(cluster: &mut Cluster, host: Host, key: &str) -> String {
     Vec::from_iter(lines).join(", ")
 }
 
-pub fn save(cluster: &mut Cluster, host: Host, key: Key, seen: Option<&Found>, change: Change) {
-    let write = Write {
+pub fn write(cluster: &mut Cluster, host: Host, write: Write) -> Saved {
+    match cluster.ask_unrecorded(host, Request::Write(write)) {
+        Some(Reply::Saved(saved)) => saved,
+        other => panic!("the write got {other:?}"),
+    }
+}
+
+fn edit(key: Key, seen: Option<&Found>, change: Change) -> Write {
+    Write {
         context: seen.map(Found::context),
         has_old_context: seen.is_some(),
         ..Write::of(key, Edit::Cart(vec![change]))
-    };
-    let reply = cluster.ask_unrecorded(host, Request::Write(write));
-    assert!(matches!(reply, Some(Reply::Saved(_))), "{reply:?}");
+    }
 }
 
-fn edit_guest(cluster: &mut Cluster, host: Host, change: Change) {
+pub fn save(cluster: &mut Cluster, host: Host, key: Key, seen: Option<&Found>, change: Change) {
+    write(cluster, host, edit(key, seen, change));
+}
+
+/// Gives the write's token.
+fn edit_guest_as_of(cluster: &mut Cluster, host: Host, seen: &Found, change: Change) -> Row {
+    write(cluster, host, edit(cart(GUEST), Some(seen), change)).token
+}
+
+fn edit_guest(cluster: &mut Cluster, host: Host, change: Change) -> Row {
     let seen = read(cluster, host, GUEST);
-    save(cluster, host, cart(GUEST), Some(&seen), change);
+    edit_guest_as_of(cluster, host, &seen, change)
+}
+
+/// A story's ending if its merge gets no token, and if it gets the one that the story offers.
+fn without_and_with_the_token(story: impl Fn(&dyn Fn(Row) -> Row) -> String) -> [String; 2] {
+    [story(&|_| Row::default()), story(&|token| token)]
+}
+
+fn login_after(after: Row) -> Merge {
+    Merge {
+        cart: cart(ADA),
+        guest: cart(GUEST),
+        w: None,
+        strict: false,
+        idempotency_key: None,
+        terms: Terms::default(),
+        after,
+    }
+}
+
+fn merge_after(cluster: &mut Cluster, host: Host, token: Row) {
+    run(cluster, host, &login_after(token)).expect("the merge failed");
 }
 
 fn remove_hat() -> Change {
@@ -49,10 +88,10 @@ fn remove_hat() -> Change {
 
 fn merge(cluster: &mut Cluster, host: Host) {
     let last = all_but_the_last_write_of_a_merge(cluster, host);
-    save(cluster, host, cart(GUEST), None, last);
+    write(cluster, host, last);
 }
 
-fn all_but_the_last_write_of_a_merge(cluster: &mut Cluster, host: Host) -> Change {
+fn all_but_the_last_write_of_a_merge(cluster: &mut Cluster, host: Host) -> Write {
     all_but_the_last_write(cluster, host, [GUEST, ADA], 7 << 40)
 }
 
@@ -61,14 +100,14 @@ pub fn all_but_the_last_write(
     host: Host,
     [from, to]: [&str; 2],
     random: u64,
-) -> Change {
+) -> Write {
     all_but_the_last_write_under(cluster, host, [from, to], None, random)
 }
 
 fn log_in(cluster: &mut Cluster, host: Host) {
     let random = (host as u64 + 1) << 40;
     let last = all_but_the_last_write_under(cluster, host, [GUEST, ADA], Some(b"login"), random);
-    save(cluster, host, cart(GUEST), None, last);
+    write(cluster, host, last);
 }
 
 fn all_but_the_last_write_under(
@@ -77,25 +116,21 @@ fn all_but_the_last_write_under(
     [from, to]: [&str; 2],
     key: Option<&[u8]>,
     random: u64,
-) -> Change {
+) -> Write {
     let mut attempt = Attempt::new(cart(to).as_bytes(), cart(from).as_bytes(), key, random);
     loop {
         let Found {
             decoded, moment, ..
         } = read(cluster, host, from);
-        attempt.has_missed_an_owner |= moment.misses_an_owner;
-        let (guest, now) = (
-            moment.revealing_moves(&decoded),
-            moment.clocks.unwrap().latest,
-        );
+        let guest = moment.revealing_moves(&decoded);
         let mut save =
             |key, delta: Row| save(cluster, host, cart(key), None, Change::Graft(delta.into()));
-        match attempt.next(&guest, moment.hidden(), now) {
+        match attempt.next(&guest, moment.hidden()) {
             Step::Claim(claim) => save(from, claim),
             Step::Yield => panic!("there is no rival"),
             Step::Move { graft, clearing } => {
                 save(to, graft);
-                return Change::Graft(clearing.into());
+                return last_write(cart(from), &decoded, clearing);
             }
         }
     }
@@ -127,27 +162,48 @@ fn in_the_end(cluster: &mut Cluster) -> String {
     cluster.run_for(seconds(60));
     for host in cluster.hosts() {
         let left = cluster.bytes_in_entries_with(host, GUEST.as_bytes());
-        assert_eq!(left, 0, "the move was never closed");
+        assert_eq!(left, 0, "the guest has left its name");
     }
     shown(cluster, 0, ADA)
 }
 
 #[test]
-fn a_merge_on_either_side_of_a_long_cut_follows_a_removal_on_the_other() {
+fn a_merge_on_either_side_of_a_long_cut_follows_a_removal_on_the_other_only_with_its_token() {
     for is_on_small_side in [true, false] {
-        let (mut cluster, [a, _, c]) = guest_and_a_cut();
-        let (merger, remover) = if is_on_small_side { (c, a) } else { (a, c) };
-        edit_guest(&mut cluster, remover, remove_hat());
-        merge(&mut cluster, merger);
-        cluster.run_for(seconds(120));
-        assert_eq!(shown(&mut cluster, merger, ADA), "1 hat, 2 mug");
-        assert_eq!(shown(&mut cluster, merger, GUEST), "");
-        for host in cluster.hosts() {
-            cluster.crash(host);
-            cluster.restart(host);
-        }
-        assert_eq!(in_the_end(&mut cluster), "2 mug");
+        let ends = without_and_with_the_token(|pass| {
+            let (mut cluster, [a, _, c]) = guest_and_a_cut();
+            let (merger, remover) = if is_on_small_side { (c, a) } else { (a, c) };
+            let token = edit_guest(&mut cluster, remover, remove_hat());
+            merge_after(&mut cluster, merger, pass(token));
+            cluster.run_for(seconds(120));
+            let at_once = shown(&mut cluster, merger, ADA);
+            for host in cluster.hosts() {
+                cluster.crash(host);
+                cluster.restart(host);
+            }
+            assert_eq!(in_the_end(&mut cluster), at_once);
+            assert_eq!(shown(&mut cluster, merger, GUEST), "");
+            at_once
+        });
+        assert_eq!(ends, ["1 hat, 2 mug", "2 mug"]);
     }
+}
+
+#[test]
+fn a_merge_that_cannot_read_the_write_of_its_token_is_degraded_or_refused() {
+    let (mut cluster, [a, _, c]) = guest_and_a_cut();
+    let three_mugs = Change::assigning_number(b"mug"[..].into(), 3);
+    let mut login = login_after(edit_guest(&mut cluster, c, three_mugs));
+    login.strict = true;
+    assert!(run(&mut cluster, a, &login).is_none());
+    assert_eq!(shown(&mut cluster, a, ADA), "");
+    login.strict = false;
+    assert!(run(&mut cluster, a, &login).unwrap().degraded);
+    assert_eq!(shown(&mut cluster, a, ADA), "1 hat");
+    cluster.heal();
+    cluster.settle();
+    assert!(!run(&mut cluster, a, &login).unwrap().degraded);
+    assert_eq!(in_the_end(&mut cluster), "1 hat, 3 mug");
 }
 
 #[test]
@@ -194,43 +250,34 @@ fn a_merge_makes_no_removal_wait_for_a_look() {
 
 /// Every owner is in reach of the merge, and the next guest at that browser checks out meanwhile.
 #[test]
-fn a_merge_follows_a_removal_that_fallbacks_kept_for_long() {
-    let (mut cluster, [a, _, c]) = guest_and_a_cut();
-    cluster.mend_all();
-    let seen = read(&mut cluster, a, GUEST);
-    let fallbacks = neighbours(&cluster, c);
-    cluster.isolate(&fallbacks);
-    save(
-        &mut cluster,
-        fallbacks[0],
-        cart(GUEST),
-        Some(&seen),
-        remove_hat(),
-    );
-    merge(&mut cluster, a);
-    edit_guest(&mut cluster, a, Change::Clear);
-    cluster.run_for(seconds(120));
-    assert_eq!(in_the_end(&mut cluster), "2 mug");
+fn a_merge_follows_a_removal_that_fallbacks_kept_for_long_only_with_its_token() {
+    let ends = without_and_with_the_token(|pass| {
+        let (mut cluster, [a, _, c]) = guest_and_a_cut();
+        cluster.mend_all();
+        let seen = read(&mut cluster, a, GUEST);
+        let fallbacks = neighbours(&cluster, c);
+        cluster.isolate(&fallbacks);
+        let token = edit_guest_as_of(&mut cluster, fallbacks[0], &seen, remove_hat());
+        merge_after(&mut cluster, a, pass(token));
+        edit_guest(&mut cluster, a, Change::Clear);
+        cluster.run_for(seconds(120));
+        in_the_end(&mut cluster)
+    });
+    assert_eq!(ends, ["1 hat, 2 mug", "2 mug"]);
 }
 
+/// The merge has read by then, so no client could have given it the token.
 #[test]
-fn a_merge_follows_a_removal_whose_third_copy_comes_after_it() {
+fn a_removal_between_a_merges_last_two_writes_counts_as_later() {
     let (mut cluster, [a, _, c]) = guest_and_a_cut();
     cluster.mend_all();
     let seen = read(&mut cluster, a, GUEST);
     let last = all_but_the_last_write_of_a_merge(&mut cluster, c);
-    // No sweep may come first.
-    cluster.hold(move |item| {
-        (item.from == a && item.to == c && item.carries_write()) || item.perhaps().asks_for_read()
-    });
-    save(&mut cluster, a, cart(GUEST), Some(&seen), remove_hat());
-    save(&mut cluster, c, cart(GUEST), None, last);
-    let late = cluster.take_held();
-    cluster.hold_if_any(|item| item.perhaps().asks_for_read());
-    cluster.deliver(late.into_iter().next().unwrap());
-    cluster.run_for(millis(200));
+    cluster.hold(move |item| item.from == a && item.to == c && item.carries_write());
+    edit_guest_as_of(&mut cluster, a, &seen, remove_hat());
+    write(&mut cluster, c, last);
     cluster.release();
-    assert_eq!(in_the_end(&mut cluster), "2 mug");
+    assert_nothing_is_lost(&mut cluster);
 }
 
 /// Another tab shows the guest's cart during the login, so its context has the merge's claim.
@@ -239,7 +286,7 @@ fn clearing_with_a_context_from_during_the_merge_takes_nothing_from_the_shopper(
     let (mut cluster, [a, ..]) = guest_and_a_cut();
     let last = all_but_the_last_write_of_a_merge(&mut cluster, a);
     let seen = read(&mut cluster, a, GUEST);
-    save(&mut cluster, a, cart(GUEST), None, last);
+    write(&mut cluster, a, last);
     save(&mut cluster, a, cart(GUEST), Some(&seen), Change::Clear);
     assert_eq!(in_the_end(&mut cluster), "1 hat, 2 mug");
 }
@@ -247,17 +294,33 @@ fn clearing_with_a_context_from_during_the_merge_takes_nothing_from_the_shopper(
 /// The clear's context is from beyond the cut, so it is the first to tell the merge's side that the hat is gone. That removal may
 /// have been the shop's first step in emptying the cart.
 #[test]
-fn a_removal_takes_nothing_back_once_the_rest_has_been_cleared() {
-    assert_eq!(remove_merge_and_clear(), "1 hat, 2 mug");
+fn a_removal_that_a_later_clear_repeats_is_followed_only_with_its_token() {
+    assert_eq!(remove_merge_and_clear(), ["1 hat, 2 mug", "2 mug"]);
 }
 
-fn remove_merge_and_clear() -> String {
-    let (mut cluster, [a, _, c]) = guest_and_a_cut();
-    edit_guest(&mut cluster, c, remove_hat());
-    let seen = read(&mut cluster, c, GUEST);
-    merge(&mut cluster, a);
-    save(&mut cluster, a, cart(GUEST), Some(&seen), Change::Clear);
-    in_the_end(&mut cluster)
+fn remove_merge_and_clear() -> [String; 2] {
+    without_and_with_the_token(|pass| {
+        let (mut cluster, [a, _, c]) = guest_and_a_cut();
+        let token = edit_guest(&mut cluster, c, remove_hat());
+        let seen = read(&mut cluster, c, GUEST);
+        merge_after(&mut cluster, a, pass(token));
+        edit_guest_as_of(&mut cluster, a, &seen, Change::Clear);
+        in_the_end(&mut cluster)
+    })
+}
+
+#[test]
+fn a_checkout_beyond_a_cut_is_followed_only_with_its_token() {
+    assert_eq!(check_out_beyond_a_cut_and_merge(), ["1 hat, 2 mug", ""]);
+}
+
+fn check_out_beyond_a_cut_and_merge() -> [String; 2] {
+    without_and_with_the_token(|pass| {
+        let (mut cluster, [a, _, c]) = guest_and_a_cut();
+        let token = edit_guest(&mut cluster, c, Change::Clear);
+        merge_after(&mut cluster, a, pass(token));
+        in_the_end(&mut cluster)
+    })
 }
 
 /// The clear is on two fallbacks before the one owner that is left has it.
@@ -342,14 +405,12 @@ fn clearing_with_w_1_before_the_merge_has_arrived_takes_nothing_from_the_shopper
     let seen = read(&mut cluster, c, GUEST);
     add_pen(&mut cluster, a);
     let last = all_but_the_last_write_of_a_merge(&mut cluster, a);
-    for (host, context, change) in [(a, None, last), (c, Some(seen.context()), Change::Clear)] {
-        let write = Write {
-            w: Some(1),
-            context,
-            ..Write::of(cart(GUEST), Edit::Cart(vec![change]))
-        };
-        let reply = cluster.ask_unrecorded(host, Request::Write(write));
-        assert!(matches!(reply, Some(Reply::Saved(_))), "{reply:?}");
+    let clear = Write {
+        context: Some(seen.context()),
+        ..Write::of(cart(GUEST), Edit::Cart(vec![Change::Clear]))
+    };
+    for (host, it) in [(a, last), (c, clear)] {
+        write(&mut cluster, host, Write { w: Some(1), ..it });
     }
     assert_eq!(in_the_end(&mut cluster), "1 hat, 2 mug, 1 pen");
 }
@@ -433,7 +494,7 @@ fn an_edit_with_a_context_from_before_a_merge_takes_nothing_from_the_shopper() {
     }
 }
 
-/// The home stores the removal, and then hears of the merge. It takes a second more to hear that it has to be spared.
+/// The home stores the removal, and then hears of the merge.
 #[test]
 fn a_removal_through_a_home_that_lacks_the_merge_takes_nothing_from_the_shopper() {
     for place in 0..3 {
@@ -444,14 +505,13 @@ fn a_removal_through_a_home_that_lacks_the_merge_takes_nothing_from_the_shopper(
         let seen = read(&mut cluster, a, GUEST);
         let last = all_but_the_last_write_of_a_merge(&mut cluster, a);
         cluster.hold(move |item| item.to == c && item.carries_rows());
-        save(&mut cluster, a, cart(GUEST), None, last);
+        write(&mut cluster, a, last);
         let write = Write {
             context: Some(seen.context()),
             has_old_context: true,
             ..Write::of(cart(GUEST), Edit::Cart(vec![remove_hat()]))
         };
         let late = cluster.take_held();
-        cluster.hold(|item| item.is(Kind::Again));
         cluster.begin_unrecorded(c, Request::Write(write));
         cluster.run_for(millis(50));
         late.into_iter().for_each(|it| cluster.deliver(it));
@@ -463,21 +523,24 @@ fn a_removal_through_a_home_that_lacks_the_merge_takes_nothing_from_the_shopper(
 
 /// The removal's first home, or its third copy, is beyond a cut that has just begun, and gets it as that heals.
 #[test]
-fn a_merge_follows_a_removal_that_has_waited_out_a_short_cut() {
+fn a_merge_with_the_token_follows_a_removal_that_has_waited_out_a_short_cut() {
     for is_home_cut_off in [true, false] {
-        let (mut cluster, [a, _, c]) = guest_and_a_cut();
-        cluster.mend_all();
-        let seen = read(&mut cluster, a, GUEST);
-        let [d, e] = neighbours(&cluster, c);
-        cluster.isolate(&[c, d, e][usize::from(is_home_cut_off)..]);
-        save(&mut cluster, d, cart(GUEST), Some(&seen), remove_hat());
-        merge(&mut cluster, a);
-        assert_eq!(in_the_end(&mut cluster), "2 mug");
+        let ends = without_and_with_the_token(|pass| {
+            let (mut cluster, [a, _, c]) = guest_and_a_cut();
+            cluster.mend_all();
+            let seen = read(&mut cluster, a, GUEST);
+            let [d, e] = neighbours(&cluster, c);
+            cluster.isolate(&[c, d, e][usize::from(is_home_cut_off)..]);
+            let token = edit_guest_as_of(&mut cluster, d, &seen, remove_hat());
+            merge_after(&mut cluster, a, pass(token));
+            in_the_end(&mut cluster)
+        });
+        assert_eq!(ends, ["1 hat, 2 mug", "2 mug"]);
     }
 }
 
 #[test]
-fn a_removal_beyond_a_cut_is_followed_only_if_it_came_before_the_login() {
+fn a_removal_beyond_a_cut_after_the_login_takes_nothing_from_the_shopper() {
     let (mut cluster, [a, _, c]) = guest_and_a_cut();
     merge(&mut cluster, a);
     edit_guest(&mut cluster, c, remove_hat());
@@ -504,7 +567,7 @@ fn a_removal_with_w_1_before_the_merge_has_arrived_takes_nothing_from_the_shoppe
     let seen = read(&mut cluster, c, GUEST);
     let last = all_but_the_last_write_of_a_merge(&mut cluster, a);
     cluster.hold(move |item| item.to == c && item.carries_rows());
-    save(&mut cluster, a, cart(GUEST), None, last);
+    write(&mut cluster, a, last);
     let write = Write {
         w: Some(1),
         context: Some(seen.context()),
@@ -517,32 +580,53 @@ fn a_removal_with_w_1_before_the_merge_has_arrived_takes_nothing_from_the_shoppe
     assert_nothing_is_lost(&mut cluster);
 }
 
-/// The guest had its hat from another merge, and a busy sweep corrects that one late.
-#[test]
-fn a_merge_in_a_cut_follows_the_correction_of_a_merge_into_its_guest() {
-    correct_the_guest(seconds(20));
+/// Saves a merge as release 0.3.0 does, which leaves its move open. Gives the graft.
+fn merge_as_before(cluster: &mut Cluster, host: Host) -> Row {
+    let (lines, keys) = (read(cluster, host, GUEST).decoded, [GUEST, ADA].map(cart));
+    let graft = lines.graft(keys[0].as_bytes());
+    let rows = [lines.seen(), Row::default(), graft.clone(), Row::default()].map(|it| it.encode());
+    let mut value = vec![b'm'];
+    for part in (keys.iter().map(Key::as_bytes)).chain(rows.iter().map(Vec::as_slice)) {
+        value.push(i8::try_from(part.len()).unwrap().cast_unsigned());
+        value.extend(part);
+    }
+    let (timestamp, value) = (Timestamp(1), &value[..]);
+    let dot = Span::named_after(value);
+    let record = Row::assigning(MOVES_FIELD, Assignment { timestamp, value }, dot);
+    for (key, delta) in [(ADA, graft.clone()), (GUEST, record)] {
+        save(cluster, host, cart(key), None, Change::Graft(delta.into()));
+    }
+    graft
 }
 
-fn correct_the_guest(after_the_heal: std::time::Duration) {
-    let (mut cluster, [a, _, c]) = guest_and_a_cut();
-    let lines = read(&mut cluster, a, GUEST).decoded;
-    let taking = lines.only_fields([&b"hat"[..]].into_iter()).seen();
-    merge(&mut cluster, c);
-    cluster.run_for(seconds(60));
-    cluster.heal();
-    cluster.run_for(after_the_heal);
-    save(
+/// A node of that release takes a graft back if the guest's line ends, unless the graft's dots are dead in the guest's row.
+#[test]
+fn an_edit_spares_the_shoppers_lines_while_an_old_move_is_open() {
+    let (mut cluster, [a, ..]) = guest_and_a_cut();
+    let seen = read(&mut cluster, a, GUEST);
+    // No sweep may come first.
+    cluster.hold_if_any(|item| item.perhaps().asks_for_read());
+    let hat = merge_as_before(&mut cluster, a).only_fields([&b"hat"[..]].into_iter());
+    let saved = write(
         &mut cluster,
         a,
-        cart(GUEST),
-        None,
-        Change::Graft(taking.into()),
+        edit(cart(GUEST), Some(&seen), remove_hat()),
     );
-    assert_eq!(
-        in_the_end(&mut cluster),
-        "2 mug",
-        "a removed line came back"
-    );
+    assert!(saved.delta.dead().covers(&hat.seen()));
+}
+
+#[test]
+fn an_old_move_hides_its_lines_and_is_closed_with_nothing_taken_back() {
+    let (mut cluster, [a, _, c]) = guest_and_a_cut();
+    edit_guest(&mut cluster, c, remove_hat());
+    let graft = merge_as_before(&mut cluster, a);
+    let guest = read(&mut cluster, a, GUEST);
+    assert_eq!(guest.decoded.items().count(), 0);
+    assert!(!guest.context().has_field(MOVES_FIELD));
+    // It waits for no heal.
+    cluster.run_for(seconds(10));
+    assert!(read(&mut cluster, a, GUEST).decoded.covers(&graft.seen()));
+    assert_nothing_is_lost(&mut cluster);
 }
 
 #[test]
@@ -563,15 +647,19 @@ fn clearing_a_guest_whose_item_has_no_name_takes_nothing_from_the_shopper() {
     assert_eq!(in_the_end(&mut cluster), "2 , 1 pen");
 }
 
+/// The login is sent through both sides.
 #[test]
-fn a_quantity_that_is_set_between_the_logins_on_two_sides_replaces_the_old() {
-    let (mut cluster, [a, _, c]) = guest_and_a_cut();
-    cluster.run_for(seconds(10));
-    merge(&mut cluster, c);
-    let three_mugs = Change::assigning_number(b"mug"[..].into(), 3);
-    edit_guest(&mut cluster, a, three_mugs);
-    log_in(&mut cluster, a);
-    assert_eq!(in_the_end(&mut cluster), "1 hat, 3 mug");
+fn a_quantity_that_is_set_beyond_a_cut_replaces_the_old_only_with_its_token() {
+    let ends = without_and_with_the_token(|pass| {
+        let (mut cluster, [a, _, c]) = guest_and_a_cut();
+        cluster.run_for(seconds(10));
+        let three_mugs = Change::assigning_number(b"mug"[..].into(), 3);
+        let token = edit_guest(&mut cluster, a, three_mugs);
+        merge_after(&mut cluster, c, pass(token));
+        log_in(&mut cluster, a);
+        in_the_end(&mut cluster)
+    });
+    assert_eq!(ends, ["1 hat, 5 mug", "1 hat, 3 mug"]);
 }
 
 #[test]
@@ -612,24 +700,16 @@ mod known_issues {
 
     #[test]
     #[should_panic = "a removed line came back"]
-    fn a_merge_in_a_cut_follows_a_correction_that_is_a_minute_late() {
-        correct_the_guest(seconds(60));
-    }
-
-    #[test]
-    #[should_panic = "a removed line came back"]
     fn a_checkout_beyond_a_cut_is_followed_if_it_came_before_the_login() {
-        let (mut cluster, [a, _, c]) = guest_and_a_cut();
-        edit_guest(&mut cluster, c, Change::Clear);
-        merge(&mut cluster, a);
-        assert_eq!(in_the_end(&mut cluster), "", "a removed line came back");
+        let [left, _] = check_out_beyond_a_cut_and_merge();
+        assert_eq!(left, "", "a removed line came back");
     }
 
     /// The hat is removed before the login, and the shop tidies up after it.
     #[test]
     #[should_panic = "a removed line came back"]
     fn a_merge_follows_a_removal_that_a_later_clear_repeats() {
-        let left = remove_merge_and_clear();
+        let [left, _] = remove_merge_and_clear();
         assert_eq!(left, "2 mug", "a removed line came back");
     }
 

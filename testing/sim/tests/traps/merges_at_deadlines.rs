@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cartwheel_causal::{Attempt, Change, Lane, Receiver, Row, Span, Step, Terms, Timestamp};
+use cartwheel_causal::{Change, Row, Terms};
 use cartwheel_protocol::errands::merge::Merge;
 use cartwheel_protocol::{Edit, Level, Reply, Request, Write};
 use cartwheel_sim::{Cluster, Host, cart, seconds};
@@ -44,6 +44,7 @@ fn outcomes(level: Level, rival: impl Fn(&mut Cluster, Host)) -> Vec<String> {
             w: None,
             strict: true,
             idempotency_key: None,
+            after: Row::default(),
             terms: Terms {
                 items: None,
                 plain: [b"zip"[..].into()].into(),
@@ -100,32 +101,4 @@ fn a_merge_with_max_brings_no_more_once_its_lines_have_been_bought() {
         outcomes(Level::NEWEST, checkout),
         ["", "5 hat, 5 mug, 1 pen, 111 zip"]
     );
-}
-
-/// A correction would take back a second unit for each one that the record had as unsent.
-#[test]
-fn a_merge_that_has_sent_all_leaves_the_record_of_one_into_an_empty_cart() {
-    let hats = |lane, end| {
-        let (lane, start) = (Lane(lane), 0);
-        Row::live(b"hat", Span { lane, start, end })
-    };
-    let merge_into = |shown| {
-        let mut attempt = Attempt::new(ADA.as_bytes(), GUEST.as_bytes(), None, 7 << 40);
-        attempt.terms.takes_larger = true;
-        let receiver = Receiver {
-            shown,
-            ..Receiver::default()
-        };
-        let mut guest = hats(1 << 20, 5);
-        loop {
-            match attempt.next_into(&receiver, &guest, &Row::default(), Timestamp(1)) {
-                Step::Claim(claim) => guest = guest.merge(&claim),
-                Step::Move { clearing, .. } => return (attempt, clearing),
-                Step::Yield => panic!("there is no rival"),
-            }
-        }
-    };
-    let [(attempt, fitted), (_, whole)] = [hats(2 << 20, 2), Row::default()].map(merge_into);
-    assert_ne!(fitted, whole);
-    assert_eq!(attempt.having_sent_all(fitted), whole);
 }

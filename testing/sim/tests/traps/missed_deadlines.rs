@@ -401,7 +401,7 @@ pub fn give_lifetime(cluster: &mut Cluster, via: Host, key: &str, lifetime: u64)
 fn move_all(cluster: &mut Cluster, via: Host, from: &str, to: &str) {
     let random = cluster.counters().get("writes") << 40;
     let last = merges::all_but_the_last_write(cluster, via, [from, to], random);
-    merges::save(cluster, via, cart(from), None, last);
+    merges::write(cluster, via, last);
 }
 
 #[test]

@@ -81,9 +81,6 @@ impl FromDisks {
         } else {
             let mut cluster = StoppedCluster::new(&disks)?;
             lacks_members = check_members(cluster.members()?, &opened, may_lack_members)?;
-            for_each_row("Checking", &opened, |entry, copies| {
-                Ok(cluster.note_corrections(entry, copies)?)
-            })?;
             let now = cartwheel_runtime::clock::timestamp();
             for_each_row("Exporting", &opened, |entry, copies| {
                 let Some(key) = StoppedCluster::key_of(copies)?.filter(|key| self.wants(key))

@@ -108,7 +108,7 @@ impl World {
             let now = Timestamp(self.tick());
             let cart = Timeline::at(&self.row, now);
             let moment = cart.moment(None);
-            match attempt.next(&moment.revealing_moves(&cart.shown()), moment.hidden(), now) {
+            match attempt.next(&moment.revealing_moves(&cart.shown()), moment.hidden()) {
                 Step::Claim(claim) => self.save(claim),
                 Step::Move { clearing, .. } => break self.save(clearing),
                 Step::Yield => unreachable!("it has no rival"),

@@ -340,7 +340,7 @@ fn an_expiry_from_before_an_upgrade_stays_one_if_its_empty_key_is_merged_from() 
 
     let merge = |row: &Row| {
         let mut attempt = Attempt::new(b"bob", b"ada", Some(b"login"), 1);
-        match attempt.next_into(&Default::default(), row, &Row::default(), Timestamp(21)) {
+        match attempt.next_into(&Default::default(), row, &Row::default()) {
             Step::Move { clearing, .. } if !clearing.is_empty() => clearing,
             _ => panic!("the merge leaves no receipt"),
         }

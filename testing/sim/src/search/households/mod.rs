@@ -24,8 +24,8 @@ use door::{Door, Failure};
 
 /// A retry is promised to count once for two minutes.
 const RETRIES_FOR: Duration = seconds(90);
-/// For the sweep to correct every merge, and to put back what only some attempts at a checkout took.
-const CORRECTIONS: Duration = seconds(60);
+/// For the sweep to put back what only some attempts at a checkout took.
+const SWEEPS: Duration = seconds(60);
 
 #[derive(Clone)]
 pub(super) struct Household {
@@ -73,7 +73,7 @@ impl World {
         }
         self.cluster.heal();
         self.cluster.settle();
-        self.cluster.run_for(CORRECTIONS);
+        self.cluster.run_for(SWEEPS);
         self.cluster.settle();
         for household in std::mem::take(&mut self.households) {
             let carts = Vec::from_iter(household.carts.iter().map(|key| {
@@ -253,6 +253,7 @@ impl Household {
                     strict,
                     idempotency_key: Some(id.into()),
                     terms,
+                    after: Row::default(),
                 };
                 merge.run(door, random).await?;
             }
