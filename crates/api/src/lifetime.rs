@@ -1,12 +1,14 @@
 //! What a request's deadlines need of this node's clock, whichever door it came in by.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cartwheel_commands::Now;
-use cartwheel_protocol::{Deadline, Found, RENEWAL_GRACE};
+use cartwheel_protocol::{ExpiresIn, Found, Renewed, Saved, Write};
 use cartwheel_runtime::clock;
 
-use crate::store::Failure;
+use crate::limits::Client;
+use crate::store::{Failure, Store};
 
 /// The time of the request that made this read.
 pub fn now_of(found: &Found) -> Now {
@@ -19,24 +21,40 @@ pub fn now_of(found: &Found) -> Now {
 /// Fails if a renewal of the deadline that a read found, saved `elapsed` after that read began, may have come too late to
 /// stop the cart from being destroyed.
 pub fn check_renewal(found: &Found, elapsed: Duration) -> Result<(), Failure> {
-    let Some(Deadline::At(deadline)) = Deadline::of(&found.decoded) else {
-        return Ok(());
-    };
-    let clocks = found.moment.clocks;
-    let began = clocks.map_or_else(clock::timestamp, |clocks| clocks.earliest);
-    let left = Duration::from_millis(deadline.0.saturating_sub(began.0));
-    match elapsed < left.saturating_add(RENEWAL_GRACE) {
-        true => Ok(()),
-        false => Err(Failure::RenewedLate),
+    match found.time_to_renew(clock::timestamp()) {
+        Some(left) if left <= elapsed => Err(Failure::RenewedLate),
+        _ => Ok(()),
     }
+}
+
+/// Saves a write and a deadline for its cart as one. Also gives when the cart is to expire, in milliseconds since 1970.
+pub async fn write_with_lifetime(
+    store: &Store,
+    client: &Arc<Client>,
+    mut write: Write,
+    lifetime: Duration,
+) -> Result<(Saved, Option<i64>), Failure> {
+    let asker = client.clone();
+    write.expires_in = Some(ExpiresIn {
+        lifetime,
+        is_still_wanted: Arc::new(move |cart| asker.ensure_present(cart).is_ok()),
+    });
+    let saved = store.write(client, write).await?;
+    if saved.renewed == Some(Renewed::Late) {
+        return Err(Failure::RenewedLate);
+    }
+    let now = Now {
+        clocks: None,
+        own: clock::timestamp(),
+    };
+    let expires_at = now.expiry_of(saved.deadline);
+    Ok((saved, expires_at))
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use cartwheel_causal::{Allocation, Lane, Plan, Span};
-    use cartwheel_protocol::{Clocks, Moment, Timestamp};
+    use cartwheel_protocol::{Clocks, Deadline, Moment, RENEWAL_GRACE, Timestamp};
 
     use super::*;
 
@@ -72,6 +90,7 @@ mod tests {
             remains: None,
             spent: None,
             basis: None,
+            attempts: Default::default(),
             moment,
         };
         let is_confirmed =

@@ -399,6 +399,7 @@ mod tests {
             known: None,
             degraded: false,
             renewed: None,
+            deadline: None,
             is_retry: false,
         }
     }
@@ -441,6 +442,7 @@ mod tests {
             remains: None,
             spent: None,
             basis: None,
+            attempts: Default::default(),
         }
     }
 

@@ -15,6 +15,7 @@
 //!    updated context has its write's own. A read's context, and a degraded write's, has those of removed writes too, since
 //!    its edit may take their ends across a cut. For that reason, disks that may be cut off count as one.
 
+pub(crate) mod lifetime;
 mod packing;
 
 use std::num::NonZeroU64;
@@ -172,7 +173,8 @@ pub(crate) fn for_context<'a>(
     let is_needed = |it: &&Receipt| it.is_among(&live) || (even_ended && it.is_seen_by(row));
     let mut receipts = Vec::from_iter(receipts.filter(is_needed));
     receipts.sort_by_cached_key(|it| {
-        std::cmp::Reverse((it.is_among(&live), it.allocation.timestamp, it.dot))
+        let time = lifetime::unmarked(it.allocation.timestamp);
+        std::cmp::Reverse((it.is_among(&live), time, it.dot))
     });
     let mut room = MAX_CONTEXT_BYTES;
     let fits = |it: &&Receipt| {

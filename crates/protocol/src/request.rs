@@ -3,6 +3,7 @@
 //! By the time a request gets here it has been checked: sizes and quantities are in range, quorums lie
 //! in `1..=N`, the edit suits the key's space, and contexts and tokens have been verified.
 
+use std::fmt;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -13,7 +14,8 @@ use cartwheel_ring::{Key, NodeId};
 use serde::Serialize;
 use smallvec::SmallVec;
 
-use crate::{Basis, Evidence, InTurn, List, Listed, Moment};
+use crate::idempotency::Receipt;
+use crate::{Basis, Deadline, Evidence, InTurn, List, Listed, Moment, RENEWAL_GRACE};
 
 /// The driver's name for a request. Its top bit must not be set. Every request gets exactly one [`Reply`] with its ticket, unless it is abandoned.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -130,6 +132,8 @@ pub struct Write {
     pub empties: bool,
     /// Gives the cart a deadline so long after the write, with no read. It must have no context and no idempotency key, and may have no changes.
     pub lifetime: Option<Duration>,
+    /// The same for any write to a cart that has no `lifetime` or `turn`, from a read that the node makes.
+    pub expires_in: Option<ExpiresIn>,
     /// The driver fills it in, if the write [assigns](Self::assigns) anything and its client has left it at 0.
     pub timestamp: Timestamp,
 }
@@ -150,6 +154,7 @@ impl Write {
             only_holds: false,
             empties: false,
             lifetime: None,
+            expires_in: None,
             timestamp: Timestamp::default(),
         }
     }
@@ -162,6 +167,20 @@ impl Write {
 
     pub fn assigns(&self) -> bool {
         matches!(&self.edit, Edit::Cart(changes) if changes.iter().any(|change| matches!(change, Change::Set { .. })))
+    }
+}
+
+/// Gives a write's cart a deadline. No node stores the changes without it, and a retry of the write gives no other.
+#[derive(Clone)]
+pub struct ExpiresIn {
+    pub lifetime: Duration,
+    /// Asked between the read and the write, with the cart that was read. Once the client has given up, that may be a later one.
+    pub is_still_wanted: Arc<dyn Fn(&Row) -> bool + Send + Sync>,
+}
+
+impl fmt::Debug for ExpiresIn {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.lifetime.fmt(f)
     }
 }
 
@@ -230,7 +249,12 @@ pub struct Found {
     pub passed_over_an_owner: bool,
     /// For [`Write::turn`], if it was asked for and the answer rests on a fit copy.
     pub basis: Option<Basis>,
+    pub attempts: Attempts,
 }
+
+/// The receipts that the node has sought with a read of its own, if it found any, and the row as it is stored.
+#[derive(Debug, Clone, Default)]
+pub struct Attempts(pub(crate) Option<Arc<(Vec<Receipt>, Arc<Row>)>>);
 
 /// What a read's answer rests on. Only one that takes [any copy](Read::or_any_copy) settles for less than the first.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -270,6 +294,16 @@ impl Found {
         Epitaph::if_known(stored)
     }
 
+    /// For how long from the start of the read a renewal is sure to come before the cart can be destroyed. `None` for any time.
+    pub fn time_to_renew(&self, own_clock: Timestamp) -> Option<Duration> {
+        let Deadline::At(deadline) = Deadline::of(&self.decoded)? else {
+            return None;
+        };
+        let began = self.moment.clocks.map_or(own_clock, |it| it.earliest);
+        let left = Duration::from_millis(deadline.0.saturating_sub(began.0));
+        Some(left.saturating_add(RENEWAL_GRACE))
+    }
+
     /// What [`Read::max_bytes`] limits.
     pub fn bytes(&self) -> usize {
         self.row.len() + self.values.iter().map(Bytes::len).sum::<usize>()
@@ -291,8 +325,10 @@ pub struct Saved {
     /// reads know them. `None` if no such replica has confirmed it, or if they may lack a write and no read has found that in time.
     pub known: Option<Arc<Row>>,
     pub degraded: bool,
-    /// If it had a [`Write::lifetime`].
+    /// If it had a [`Write::lifetime`], or its [`Write::expires_in`] was saved late.
     pub renewed: Option<Renewed>,
+    /// The deadline that it has left its cart with, if it had an [`Write::expires_in`].
+    pub deadline: Option<Deadline>,
     /// It is a write to a cart, and the node that numbered it had stored an earlier attempt with its idempotency key.
     pub is_retry: bool,
 }
@@ -360,9 +396,15 @@ pub enum Refusal {
     /// The same.
     #[error("increment or decrement would overflow")]
     Overflow,
-    /// Nothing was written. Only a write with a [lifetime](Write::lifetime) is refused so.
+    /// Nothing was written. Only a write with a [lifetime](Write::lifetime) is refused so, or one with an [`ExpiresIn`] and an
+    /// idempotency key, if an attempt at it may save the deadline apart.
     #[error("this deadline can be given only after a read")]
     NeedsARead,
+    /// Nothing was written. Only a write with an [`ExpiresIn`] is refused so.
+    #[error(
+        "nothing was written, because the connection may have been closed or half closed; send the write again, and keep it open"
+    )]
+    Unwanted,
 }
 
 impl Refusal {

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Request, State};
@@ -11,7 +12,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use bytes::Bytes;
 use cartwheel_causal::{Change, KeyType, Line, MEMBERS, Plan, Row, Timestamp, Value};
-use cartwheel_commands::{Contents, Now, When, float, numbered_position, stored_score};
+use cartwheel_commands::{Contents, Now, float, numbered_position, stored_score};
 use cartwheel_expiry::Epitaph;
 use cartwheel_protocol::{Deadline, Edit, Found, Write};
 use cartwheel_ring::Key;
@@ -326,7 +327,7 @@ pub fn decode_write(
     body: &[u8],
     w: Option<usize>,
     idempotency_key: Option<&[u8]>,
-) -> Result<(Write, Option<When>), Wrong> {
+) -> Result<(Write, Option<Duration>), Wrong> {
     let example = r#"{"changes": [{"op": "add", "item": "mug", "quantity": 1}]}"#;
     let CartWrite {
         context,
@@ -361,7 +362,7 @@ pub fn decode_write(
     )?;
     Ok((
         write,
-        expires_in.map(|seconds| When::In(i64::from(seconds) * 1000)),
+        expires_in.map(|seconds| Duration::from_secs(seconds.unsigned_abs().into())),
     ))
 }
 
@@ -402,7 +403,7 @@ struct CartWrite {
     context: Option<String>,
     #[schema(value_type = Vec<Shape>, min_items = 1, max_items = 1000)]
     changes: Vec<Fields>,
-    /// Afterwards, have the cart expire in so many seconds.
+    /// Have the cart expire in so many seconds. The deadline is saved with the changes.
     #[schema(minimum = 1)]
     expires_in: Option<i32>,
 }

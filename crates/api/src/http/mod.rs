@@ -32,6 +32,7 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use cartwheel_causal::Change;
 use cartwheel_protocol::{Edit, Saved, Write};
+use cartwheel_ring::Key;
 use serde::Serialize;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::{OpenApi, ToSchema};
@@ -51,7 +52,7 @@ pub use self::reservation::Reservation;
 pub use crate::check::{decode_page, encode_page, value as check_value};
 use crate::limits::Client;
 use crate::listener::Shared;
-use crate::store::Store;
+use crate::store::{Failure, Store};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -187,27 +188,35 @@ struct Receipt {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     expires_at: Option<i64>,
-    /// A fallback counted toward W, or those that confirmed disagree about the ring.
+    /// A fallback counted toward W, or those that confirmed disagree about the ring. With `expires_in`, also if the cart's old
+    /// deadline may have been missed. A later one would then still count.
     degraded: bool,
 }
 
 impl Receipt {
     /// Makes the write.
     async fn of(store: &Store, client: &Client, write: Write) -> Result<(Self, Saved), Problem> {
-        let key = write.key.clone();
-        let problem = match is_safe_to_repeat(&write) {
-            true => Problem::of_repeatable,
-            false => Problem::from,
-        };
+        let (key, problem) = (write.key.clone(), problem_of(&write));
         let saved = store.write(client, write).await.map_err(problem)?;
-        let (token, context) = store.receipt(&key, &saved);
-        let receipt = Self {
+        Ok((Self::for_saved(store, &key, &saved), saved))
+    }
+
+    fn for_saved(store: &Store, key: &Key, saved: &Saved) -> Self {
+        let (token, context) = store.receipt(key, saved);
+        Self {
             token,
             context,
             expires_at: None,
             degraded: saved.degraded,
-        };
-        Ok((receipt, saved))
+        }
+    }
+}
+
+/// How to report a write's failure.
+fn problem_of(write: &Write) -> fn(Failure) -> Problem {
+    match is_safe_to_repeat(write) {
+        true => Problem::of_repeatable,
+        false => Problem::from,
     }
 }
 

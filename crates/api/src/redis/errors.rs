@@ -58,7 +58,7 @@ pub fn is_unconfirmed(failure: &Failure) -> bool {
 fn code_of(failure: &Failure) -> &'static str {
     match failure {
         // ioredis half closes its connection to a node that has left the map, and still reads the replies.
-        Failure::Abandoned => "TRYAGAIN",
+        Failure::Abandoned | Failure::Refused(Refusal::Unwanted) => "TRYAGAIN",
         Failure::Wrong(_)
         | Failure::Inexact(Inexact::Contested)
         | Failure::Refused(

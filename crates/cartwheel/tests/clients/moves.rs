@@ -437,99 +437,85 @@ fn two_retries_beyond_a_cut_leave_the_next_cart_its_deadline() -> Result<()> {
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_retried_removal_with_expires_in_lengthens_no_later_deadline() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
+    redis.call("HSET ada mug 1 hat 1")?;
+    let context = http.cart("ada")?.json()?["context"].take();
+    let changes = json!([{"op": "remove", "item": "mug"}]);
+    let body = json!({"changes": changes, "context": context, "expires_in": 90_000});
+    post_keyed(http, "ada", &body)?;
+    ensure!(redis.say("EXPIRE ada 1000")? == ":1");
+    post_keyed(http, "ada", &body)?;
+    let left: i64 = redis.say("TTL ada")?[1..].parse()?;
+    assert!(left <= 1000, "the retry has moved the deadline");
+    Ok(())
+}
 
-    #[test]
-    #[should_panic = "the retry has moved the deadline"]
-    fn a_retried_removal_with_expires_in_lengthens_no_later_deadline() {
-        crate::known_issues::run(|| {
-            let cluster = one_node(&[])?;
-            let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
-            redis.call("HSET ada mug 1 hat 1")?;
-            let context = http.cart("ada")?.json()?["context"].take();
-            let changes = json!([{"op": "remove", "item": "mug"}]);
-            let body = json!({"changes": changes, "context": context, "expires_in": 90_000});
-            post_keyed(http, "ada", &body)?;
-            ensure!(redis.say("EXPIRE ada 1000")? == ":1");
-            post_keyed(http, "ada", &body)?;
-            let left: i64 = redis.say("TTL ada")?[1..].parse()?;
-            assert!(left <= 1000, "the retry has moved the deadline");
-            Ok(())
-        });
-    }
+#[test]
+fn a_retry_shortens_no_renewal_that_a_checkout_beyond_a_cut_has_voided() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
+    let (east, west) = (&mut cluster.client(NODE), &mut cluster.client("west-1"));
+    let save = |http: &mut Client, path: &str, body| {
+        let (status, answer) = post(http, &format!("/v1/carts/{path}"), body)?;
+        ensure!(status == 200, "{answer}");
+        Ok(())
+    };
+    save(east, "ada?w=3", add_for(5000))?;
+    cluster.cut_off(&["west-1", "west-2"])?;
+    save(east, "ada", add_for(5000))?;
+    post_keyed(east, "ada/take", &json!({}))?;
+    let add = |http: &mut Client| {
+        let key = [("Idempotency-Key", "add")];
+        (http.send_json("POST", "/v1/carts/ada", &key, &add_for(1000))?).json()
+    };
+    add(west)?;
+    save(west, "ada", add_for(90_000))?;
+    west.add("ada", "pen", 1)?.json()?;
+    cluster.heal()?;
+    cluster.settle()?;
+    cluster.wait_for("the checkout to void the renewal", |_| {
+        ensure!(west.cart("ada?strict=true&r=3")?.json()?["expires_at"].is_null());
+        Ok(())
+    })?;
+    let end = add(west)?["expires_at"].as_u64();
+    let soon = std::time::UNIX_EPOCH.elapsed()? + Duration::from_secs(5000);
+    assert!(
+        end.is_none_or(|it| Duration::from_millis(it) > soon),
+        "the retry has shortened the cart's life"
+    );
+    Ok(())
+}
 
-    #[test]
-    #[should_panic = "the retry has shortened the cart's life"]
-    fn a_retry_shortens_no_renewal_that_a_checkout_beyond_a_cut_has_voided() {
-        crate::known_issues::run(|| {
-            let mut cluster = Cluster::start(Spec {
-                nodes_per_dc: 2,
-                ..Spec::new(BINARY)
-            })?;
-            let (east, west) = (&mut cluster.client(NODE), &mut cluster.client("west-1"));
-            let save = |http: &mut Client, path: &str, body| {
-                let (status, answer) = post(http, &format!("/v1/carts/{path}"), body)?;
-                ensure!(status == 200, "{answer}");
-                Ok(())
-            };
-            save(east, "ada?w=3", add_for(5000))?;
-            cluster.cut_off(&["west-1", "west-2"])?;
-            save(east, "ada", add_for(5000))?;
-            post_keyed(east, "ada/take", &json!({}))?;
-            let add = |http: &mut Client| {
-                let key = [("Idempotency-Key", "add")];
-                (http.send_json("POST", "/v1/carts/ada", &key, &add_for(1000))?).json()
-            };
-            add(west)?;
-            save(west, "ada", add_for(90_000))?;
-            west.add("ada", "pen", 1)?.json()?;
-            cluster.heal()?;
-            cluster.settle()?;
-            cluster.wait_for("the checkout to void the renewal", |_| {
-                ensure!(west.cart("ada?strict=true&r=3")?.json()?["expires_at"].is_null());
-                Ok(())
-            })?;
-            let end = add(west)?["expires_at"].as_u64();
-            let soon = std::time::UNIX_EPOCH.elapsed()? + Duration::from_secs(5000);
-            assert!(
-                end.is_none_or(|it| Duration::from_millis(it) > soon),
-                "the retry has shortened the cart's life"
-            );
-            Ok(())
-        });
-    }
+#[test]
+fn an_idempotency_key_that_is_reused_with_another_lifetime_is_refused() {
+    let cluster = one_node(&[]).unwrap();
+    let statuses = [5000, 9000].map(|seconds| {
+        let add = json!({"op": "add", "item": "mug", "quantity": 1});
+        let body = json!({"changes": [add], "expires_in": seconds});
+        let (mut http, key) = (cluster.client(NODE), [("Idempotency-Key", "k")]);
+        http.send_json("POST", "/v1/carts/ada", &key, &body)
+            .unwrap()
+            .status
+    });
+    assert_eq!(statuses[0], 200);
+    assert_eq!(statuses[1], 422, "it passed for a retry");
+}
 
-    #[test]
-    #[should_panic = "it passed for a retry"]
-    fn an_idempotency_key_that_is_reused_with_another_lifetime_is_refused() {
-        let cluster = one_node(&[]).unwrap();
-        let statuses = [5000, 9000].map(|seconds| {
-            let add = json!({"op": "add", "item": "mug", "quantity": 1});
-            let body = json!({"changes": [add], "expires_in": seconds});
-            let (mut http, key) = (cluster.client(NODE), [("Idempotency-Key", "k")]);
-            http.send_json("POST", "/v1/carts/ada", &key, &body)
-                .unwrap()
-                .status
-        });
-        assert_eq!(statuses[0], 200);
-        assert_eq!(statuses[1], 422, "it passed for a retry");
-    }
-
-    #[test]
-    #[should_panic = "the retry has moved the deadline"]
-    fn the_retry_of_an_add_that_has_been_removed_lengthens_no_later_deadline() {
-        crate::known_issues::run(|| {
-            let cluster = one_node(&[])?;
-            let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
-            redis.call("HSET ada hat 1")?;
-            post_keyed(http, "ada", &add_for(90_000))?;
-            ensure!(redis.say("HDEL ada mug")? == ":1");
-            ensure!(redis.say("EXPIRE ada 1000")? == ":1");
-            post_keyed(http, "ada", &add_for(90_000))?;
-            let left: i64 = redis.say("TTL ada")?[1..].parse()?;
-            assert!(left <= 1000, "the retry has moved the deadline");
-            Ok(())
-        });
-    }
+#[test]
+fn the_retry_of_an_add_that_has_been_removed_lengthens_no_later_deadline() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
+    redis.call("HSET ada hat 1")?;
+    post_keyed(http, "ada", &add_for(90_000))?;
+    ensure!(redis.say("HDEL ada mug")? == ":1");
+    ensure!(redis.say("EXPIRE ada 1000")? == ":1");
+    post_keyed(http, "ada", &add_for(90_000))?;
+    let left: i64 = redis.say("TTL ada")?[1..].parse()?;
+    assert!(left <= 1000, "the retry has moved the deadline");
+    Ok(())
 }

@@ -58,6 +58,7 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
         remains: None,
         spent,
         basis: None,
+        attempts: Default::default(),
         moment: Moment::default(),
         records: Default::default(),
     })

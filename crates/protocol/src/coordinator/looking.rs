@@ -1,21 +1,33 @@
-//! A **look** is the read that a coordinator makes for a removal whose client brought a context, if that may remove a line's
-//! details. A line that stays must keep them. If the look fails or is late, the write goes on as it is.
+//! A **look** is the read that a coordinator makes for a write whose client made none just now. If it fails or is late, the write
+//! goes on without. Two kinds of write need one:
+//!
+//! - A removal that may take a line's details, since a line that stays must keep them.
+//! - A write that [gives a deadline](super::renewing). If it may be a retry, the look also seeks its receipts.
+//!
+//! What follows from a look may be wrong if another write comes first. Such a write takes its [turn](InTurn), and if it is
+//! overtaken, comes back here to be worked out again.
 
-use cartwheel_ring::Key;
+use std::sync::Arc;
 
+use super::basis::InTurn;
 use super::expiring::own_ticket;
 use super::readers::{Asker, ReadConvoys, Readers};
 use super::writers::{Destination, WriteConvoys, Writer};
 use crate::local::Local;
 use crate::timing::write::CHECK_SIZE_UNTIL_AGE;
-use crate::{Map, Read, Reply, Source, Ticket, Time};
+use crate::{Evidence, Found, Map, Read, Reply, Source, Ticket, Time};
 
-/// A write that is to be looked for before it goes on.
+/// A write as it was before any look.
+#[derive(Clone)]
 pub(super) struct Waiting {
-    pub destination: Destination,
-    pub writer: Writer,
+    destination: Destination,
+    writer: Writer,
     /// When its client asked.
-    pub since: Time,
+    since: Time,
+    /// When its look is given up.
+    until: Time,
+    /// The turn that it last took, and the look that it had then.
+    last_try: Option<(InTurn, Found)>,
 }
 
 #[derive(Default)]
@@ -38,9 +50,38 @@ impl Looks {
 
     pub fn begin_reads(&mut self, local: &mut Local, reads: &mut ReadConvoys) {
         for waiting in std::mem::take(&mut self.arriving) {
-            let ticket = begin(local, reads, &waiting.destination.key);
+            local.counters.looks += 1;
+            let (ticket, writer) = (own_ticket(local), &waiting.writer);
+            let read = Read {
+                or_any_copy: true,
+                is_hurried: true,
+                is_for_edit: true,
+                evidence: match writer.renews() {
+                    true => Evidence::Clocks,
+                    false => Evidence::None,
+                },
+                ..Read::of(waiting.destination.key.clone())
+            };
+            let sought = writer.request.filter(|_| writer.renews()).map(|it| it.id);
+            Readers::join_seeking(local, reads, Asker::Client(ticket), read, sought);
             self.waiting.insert(ticket, waiting);
         }
+    }
+
+    /// Gives the ticket for the read that an overtaken write is answered with.
+    pub fn take_overtaken(&mut self, local: &mut Local, writer: &Writer) -> Ticket {
+        let Some(waiting) = &writer.before_its_look else {
+            return writer.ticket;
+        };
+        let ticket = own_ticket(local);
+        self.waiting.insert(ticket, waiting.again(local.now));
+        ticket
+    }
+
+    /// Has a write look again, since its turns have passed to another home. Says whether it is one that looks.
+    pub fn take_outdated(&mut self, now: Time, writer: &Writer) -> bool {
+        (self.arriving).extend(writer.before_its_look.iter().map(|it| it.again(now)));
+        writer.before_its_look.is_some()
     }
 
     pub fn awaits(&self, ticket: Ticket) -> bool {
@@ -54,54 +95,69 @@ impl Looks {
         ticket: Ticket,
         reply: Option<Reply>,
     ) {
-        let found = match &reply {
+        let found = match reply {
             Some(Reply::Found(found)) => Some(found),
             _ => None,
         };
-        if let Some(mut waiting) = self.waiting.remove(&ticket) {
-            if let Some(found) = found {
-                waiting.writer.spare_details(&found.decoded);
-            }
-            local.counters.looks_given_up +=
-                u64::from(found.is_none_or(|it| it.source != Source::FitCopy));
-            waiting.go_on(local, writes);
+        if let Some(waiting) = self.waiting.remove(&ticket) {
+            waiting.go_on(local, writes, found);
         }
     }
 
     /// A look gets as long as a check of a cart's size, which leaves the write the time that it needs.
     pub fn tick(&mut self, local: &mut Local, writes: &mut WriteConvoys) {
-        let is_late = |it: &Waiting| local.now >= it.since + CHECK_SIZE_UNTIL_AGE;
-        let late = Vec::from_iter(self.waiting.extract_if(|_, it| is_late(it)));
-        for (_, waiting) in late {
-            local.counters.looks_given_up += 1;
-            waiting.go_on(local, writes);
+        let is_late = |it: &Waiting| local.now >= it.until;
+        for (_, waiting) in Vec::from_iter(self.waiting.extract_if(|_, it| is_late(it))) {
+            waiting.go_on(local, writes, None);
         }
     }
 }
 
 impl Waiting {
-    pub fn go_on(self, local: &Local, writes: &mut WriteConvoys) {
-        if self.writer.turn.is_some() {
-            return writes.send_again(
-                local.now,
-                &self.destination,
-                self.since,
-                [self.writer].into(),
-            );
+    pub fn new(destination: Destination, writer: Writer, since: Time) -> Self {
+        Self {
+            destination,
+            writer,
+            since,
+            until: since + CHECK_SIZE_UNTIL_AGE,
+            last_try: None,
         }
-        let weight = self.writer.weight();
-        writes.join_since(local.now, self.since, self.destination, self.writer, weight);
     }
-}
 
-fn begin(local: &mut Local, reads: &mut ReadConvoys, key: &Key) -> Ticket {
-    local.counters.looks += 1;
-    let read = Read {
-        or_any_copy: true,
-        is_hurried: true,
-        ..Read::of(key.clone())
-    };
-    let ticket = own_ticket(local);
-    Readers::join(local, reads, Asker::Client(ticket), read);
-    ticket
+    fn again(&self, now: Time) -> Self {
+        Self {
+            until: now + CHECK_SIZE_UNTIL_AGE,
+            ..self.clone()
+        }
+    }
+
+    fn go_on(mut self, local: &mut Local, writes: &mut WriteConvoys, found: Option<Found>) {
+        local.counters.looks_given_up +=
+            u64::from(found.as_ref().is_none_or(|it| it.source != Source::FitCopy));
+        let (last_turn, last_look) = self.last_try.take().unzip();
+        let basis = found.as_ref().and_then(|it| it.basis.clone());
+        let (found, mut writer) = (found.or(last_look), self.writer.clone());
+        let needs_its_turn = match writer.go_by(found.as_ref()) {
+            Ok(needs_its_turn) => needs_its_turn,
+            Err(refusal) => {
+                local.counters.refused_writes += 1;
+                return local.reply(writer.ticket, Reply::Refused(refusal));
+            }
+        };
+        let (destination, since) = (self.destination.clone(), self.since);
+        // One that has been overtaken holds the key, until it takes its turn.
+        if let Some((basis, found)) = basis.zip(found)
+            && (needs_its_turn || last_turn.is_some())
+        {
+            let turn = InTurn {
+                job: (last_turn.as_ref()).map_or_else(|| local.new_id().0, |it| it.job),
+                times_overtaken: last_turn.map_or(0, |it| it.times_overtaken.saturating_add(1)),
+                basis,
+            };
+            writer.take_turn(local, turn.clone());
+            self.last_try = Some((turn, found));
+            (writer.takes_turn, writer.before_its_look) = (true, Some(Arc::new(self)));
+        }
+        writer.set_out(local.now, writes, destination, since);
+    }
 }

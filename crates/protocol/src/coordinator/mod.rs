@@ -10,6 +10,7 @@ mod leased_read;
 mod looking;
 mod readers;
 mod recount;
+mod renewing;
 mod repairs;
 mod size_check;
 mod stamping;

@@ -13,6 +13,7 @@ use super::size_check::SizeChecks;
 use super::write::compare_rings;
 use super::{Desk, Progress, Unwanted, support};
 use crate::expiry::{self, Verdict};
+use crate::idempotency::IdempotencyId;
 use crate::local::Local;
 use crate::message::Id;
 use crate::serve::{Handover, Reading, Untaken};
@@ -79,6 +80,8 @@ pub(super) struct Reader {
     asker: Asker,
     after: Row,
     max_bytes: usize,
+    /// It wants the receipts under this idempotency key.
+    sought: Option<IdempotencyId>,
 }
 
 impl Reader {
@@ -143,6 +146,17 @@ pub(super) struct Readers {
 
 impl Readers {
     pub fn join(local: &Local, convoys: &mut ReadConvoys, asker: Asker, read: Read) {
+        Self::join_seeking(local, convoys, asker, read, None);
+    }
+
+    /// For a read that takes any copy. The receipts that are `sought` come in [`Found::attempts`].
+    pub fn join_seeking(
+        local: &Local,
+        convoys: &mut ReadConvoys,
+        asker: Asker,
+        read: Read,
+        sought: Option<IdempotencyId>,
+    ) {
         let Read {
             key,
             r,
@@ -177,6 +191,7 @@ impl Readers {
                 asker,
                 after,
                 max_bytes,
+                sought,
             },
             0,
         );
@@ -197,11 +212,12 @@ impl Readers {
             .max()
             .unwrap_or_default();
         let read = convoy.route.read(after, max_bytes);
+        let sought = convoy.riders.iter().filter_map(|it| it.sought).collect();
         let clearance = (read.evidence == Evidence::Sweep)
             .then(|| local.clearance(&local.owners_of(&read.key)));
         Self {
             convoy,
-            reading: Reading::new(&mut local.turn(), id, read, known_dead, clearance),
+            reading: Reading::new(&mut local.turn(), id, read, known_dead, clearance, sought),
             ousted: local.view.ousted(),
             members: local.view.digest(),
             terms: local.view.datacenters().terms(),
@@ -223,6 +239,7 @@ impl Readers {
             asker: Asker::Client(ticket),
             after: Row::default(),
             max_bytes: reading.read.max_bytes,
+            sought: None,
         };
         Self {
             convoy: convoys.take_alone(local.now, basis.question.clone(), reader),
@@ -319,6 +336,9 @@ impl Readers {
             }
             // No sound replica sends such a page. The same question would get the same answer, for ever.
             outcome = Err(Refusal::Unavailable);
+        }
+        if let Ok(found) = &mut outcome {
+            found.attempts = self.reading.attempts_in(&found.decoded);
         }
         if let Ok(found) = &mut outcome
             && self.convoy.route.is_for_edit

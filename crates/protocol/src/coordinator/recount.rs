@@ -48,6 +48,7 @@ pub(super) struct Recount {
 }
 
 /// What a [`Recount`] needs of an add's first round, if it has gone round again.
+#[derive(Clone)]
 pub(super) struct Doubt {
     pub turn: Option<(NodeId, Id)>,
     pub objections: Row,

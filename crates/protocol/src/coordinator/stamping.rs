@@ -20,10 +20,10 @@ pub(super) struct Instant {
     pub is_lone: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Stamping {
     /// When it came to its entry.
-    came: Instant,
+    pub came: Instant,
     /// `None` for an object.
     occasion: Option<Occasion>,
     stamped: Option<Stamped>,
@@ -106,6 +106,30 @@ impl Stamping {
         self.occasion.as_ref().filter(|_| self.stamped.is_none())
     }
 
+    /// The dots that it ends before it makes a line.
+    pub fn ends_first(&self) -> Row {
+        (self.occasion.as_ref()).map_or_else(Row::default, |it| it.ends_first.clone())
+    }
+
+    pub fn stamp(&self) -> Option<Stamp> {
+        self.stamped.as_ref().map(|it| it.stamp)
+    }
+
+    /// What a home would offer a retry, if it had this `copy` with the `attempt`.
+    pub fn of_a_retry(&self, copy: &Row, attempt: &Allocation) -> Stamped {
+        let stamp = expiry::stamp_of_attempt(copy, attempt);
+        Stamped {
+            // Its lines have all ended, if they have none.
+            stamp: stamp.unwrap_or(Stamp {
+                made: self.came.time,
+                ..Stamp::default()
+            }),
+            is_final: true,
+            is_named: stamp.is_some_and(|it| it.name.is_some()),
+            renewal: None,
+        }
+    }
+
     /// Completes the plan with what its home has offered.
     pub fn take(
         &mut self,
@@ -119,12 +143,7 @@ impl Stamping {
         if let Some(renewal) = self.renewal() {
             plan.push(renewal.assigning());
         }
-        expiry::complete(
-            plan,
-            context,
-            allocation,
-            self.stamped.as_ref().map(|it| it.stamp),
-        );
+        expiry::complete(plan, context, allocation, self.stamp());
     }
 
     fn renewal(&self) -> Option<&Renewal> {
@@ -184,10 +203,10 @@ impl Stamping {
         }
     }
 
-    /// Corrects a delta that has been saved. Says whether it must be saved again, which happens once at most.
+    /// Corrects a delta that has been saved, perhaps beside a new deadline. Says whether it must be saved again, which happens once at most.
     pub fn review(
         &mut self,
-        delta: &mut Row,
+        (delta, deadline): (&mut Row, Option<&Row>),
         allocation: &Allocation,
         findings: &Findings,
         now: Instant,
@@ -199,8 +218,9 @@ impl Stamping {
         self.is_reviewed = true;
         // That clock may run slow.
         let age = (now.real - self.came.real) * 9 / 8;
+        let whole = deadline.map(|it| delta.merge(it));
         let review = Review {
-            delta: &delta.hiding_moves(),
+            delta: &whole.as_ref().unwrap_or(delta).hiding_moves(),
             stamp: (self.stamped.as_ref()).and_then(|it| (!it.is_final).then_some(it.stamp)),
             renewal: self.renewal(),
             ends_first: &occasion.ends_first,

@@ -90,21 +90,19 @@ impl Writing {
                 return Progress::Done;
             }
             serve::Reply::Again(page)
-                if let Some(Writer {
-                    ticket,
-                    turn: Some((_, basis)),
-                    ..
-                }) = self.convoy.riders.first()
+                if let Some(writer) = self.convoy.riders.first()
+                    && let Some((_, basis)) = &writer.turn
                     && let mut untaken = basis.0.untaken.clone()
                     && self
                         .errand
                         .start_over(&mut local.peers, (home, tag), &mut untaken) =>
             {
                 desk.write_convoys.arrived(local.now, &self.convoy);
+                let ticket = desk.looks.take_overtaken(local, writer);
                 desk.overtaken.push(Readers::again(
                     local,
                     &mut desk.read_convoys,
-                    *ticket,
+                    ticket,
                     basis,
                     (home, page),
                     untaken,
@@ -230,7 +228,9 @@ impl Writing {
             Handover::Done(since)
                 if edit.is_some_and(|(_, it)| it.0.reading.subject().1 < since) =>
             {
-                local.reply(first.ticket, Reply::Refused(Refusal::Unavailable));
+                if !desk.looks.take_outdated(now, first) {
+                    local.reply(first.ticket, Reply::Refused(Refusal::Unavailable));
+                }
                 return Some(self.end(local, desk));
             }
             Handover::Done(_) => {
@@ -289,6 +289,9 @@ impl Writing {
         };
         let fits = |(writer, grant): (&Writer, &Grant)| match grant {
             Grant::Dots(allocation, receipt) => writer.can_use(allocation, *receipt),
+            Grant::DotsAndDeadlines(allocation, receipt, _) => {
+                writer.renews() && writer.can_use(allocation, Some(*receipt))
+            }
             Grant::KeyReused | Grant::NeedsARead => true,
             Grant::MayBeFull(fullness) => Some(fullness.total()) > writer.checked_up_to(),
         };
@@ -317,6 +320,11 @@ impl Writing {
             match writer.needs_dots().then(|| grants.next()).flatten() {
                 Some(Grant::Dots(allocation, receipt)) => {
                     writer.take_dots(allocation, receipt, stamped, issuers_dead.clone());
+                    self.convoy.riders.push(writer);
+                }
+                Some(Grant::DotsAndDeadlines(allocation, receipt, deadlines)) => {
+                    writer.repeat_deadlines(*deadlines);
+                    writer.take_dots(allocation, Some(receipt), stamped, issuers_dead.clone());
                     self.convoy.riders.push(writer);
                 }
                 Some(Grant::KeyReused) => {

@@ -14,14 +14,19 @@ use super::basis::{Basis, InTurn};
 use super::convoy::Convoys;
 use super::looking::Waiting;
 use super::recount::Doubt;
+use super::renewing::{Changes, Renewing};
 use super::size_check::SizeCheck;
 use super::stamping::{Instant, Stamping};
+use crate::idempotency::lifetime::{self, Earlier};
 use crate::idempotency::{self, KeyedRequest, Receipt, Receipts};
 use crate::local::Local;
 use crate::message::Id;
 use crate::serve::{Claim, Delta, Findings, Stamped, Standing, Untaken, Wanted};
 use crate::store::Parcel;
-use crate::{DEADLINE, Edit, Laggards, Saved, Ticket, Time, Write, expiry};
+use crate::{
+    Attempts, DEADLINE, Edit, Found, Laggards, Level, Refusal, Renewed, Reply, Saved, Ticket, Time,
+    Write, expiry,
+};
 
 pub(super) type WriteConvoys = Convoys<Destination, Writer>;
 
@@ -38,6 +43,7 @@ pub(super) struct Destination {
 }
 
 /// One client's write, in the terms that carts and objects share.
+#[derive(Clone)]
 pub(super) struct Writer {
     pub ticket: Ticket,
     pub report: bool,
@@ -64,8 +70,13 @@ pub(super) struct Writer {
     /// The dots that it has yet to get.
     needs: SmallVec<[Need; 1]>,
     allocation: Allocation,
-    /// Empty until it has its dots.
+    /// That of its changes. Empty until it has its dots.
     pub delta: Row,
+    renewing: Option<Box<Renewing>>,
+    /// It is a removal that may take a line's details.
+    is_for_details: bool,
+    /// What it goes back to if it is overtaken, if its turn follows from a look.
+    pub before_its_look: Option<Arc<Waiting>>,
     /// Added to the updated context, so that a client who only ever writes gathers no gaps. Only those are added that are dead
     /// on the replicas that save the write too. Any other may be half of a request, which the client's next write would spread.
     issuers_dead: Option<Arc<Row>>,
@@ -83,13 +94,18 @@ pub(super) struct Writer {
 impl Writer {
     /// Gives the write back if it is to wait for a look.
     pub fn start(
-        local: &Local,
+        local: &mut Local,
         convoys: &mut WriteConvoys,
         ticket: Ticket,
         write: Write,
         since: Time,
     ) -> Option<Waiting> {
         let request = keyed_request(local, &write);
+        // Its retry may go through a node that would take the deadline's dot for a mistake.
+        if request.is_some() && write.expires_in.is_some() && local.settings.level < Level::V13 {
+            local.reply(ticket, Reply::Refused(Refusal::NeedsARead));
+            return None;
+        }
         let Write {
             key,
             edit,
@@ -102,6 +118,7 @@ impl Writer {
             takes_turn,
             turn,
             lifetime,
+            expires_in,
             empties,
             ..
         } = write;
@@ -130,58 +147,60 @@ impl Writer {
         let is_for_details =
             may_be_outdated && (context.as_ref()).is_some_and(|it| plan.may_remove_details(it));
         // A sweep counts on every saved renewal being on the cluster's W nodes.
-        let w = match plan.assigned(DEADLINE) {
-            Some(_) => w.max(Some(local.settings.w)),
-            None => w,
+        let w = match plan.assigned(DEADLINE).is_some() || expires_in.is_some() {
+            true => w.max(Some(local.settings.w)),
+            false => w,
         };
         let may_be_dated = context.is_some() && !plan.is_for_an_object;
         let mut date = may_be_dated.then(|| local.time().time);
         plan.began = date;
         plan.date = date.take_if(|_| may_miss_a_merge(local, &key, w));
-        let mut writer = Self::new(ticket, plan, context, timestamp, stamping);
+        let renewing = expires_in.map(|it| Renewing::blind(it, local.agreement.time).into());
+        let mut writer = Self::new(ticket, plan, context, timestamp, stamping, renewing);
+        writer.is_for_details = is_for_details;
         writer.date = date;
         writer.may_outrun_its_cause = may_be_outdated
             && (writer.context.iter()).any(|it| idempotency::is_degraded(&it.records));
         writer.expect_its_cause();
         writer.takes_turn = takes_turn;
         writer.may_follow_a_merge = may_be_outdated && !writer.plan.clears();
-        writer.turn = turn.map(
-            |InTurn {
-                 job,
-                 times_overtaken,
-                 basis,
-             }| {
-                let copies = basis.0.reading.digests(&local.store);
-                (
-                    Claim {
-                        job: Id(job),
-                        times_overtaken,
-                        copies,
-                    },
-                    basis,
-                )
-            },
-        );
+        if let Some(turn) = turn {
+            writer.take_turn(local, turn);
+        }
         // A write with no new dots is the same delta at every attempt, so it needs no record.
         writer.request = request.filter(|_| writer.needs_dots());
         writer.value_hash =
             (value.as_ref()).map(|it| crate::store::hash_of_value(&local.settings.layout, it));
         (writer.report, writer.needs_numbers, writer.value) = (report, needs_numbers, value);
         let w = w.unwrap_or(local.settings.w);
-        let waiting = Waiting {
-            destination: Destination {
-                key,
-                w,
-                is_lowered: w < local.settings.w,
-            },
-            writer,
-            since,
+        let destination = Destination {
+            key,
+            w,
+            is_lowered: w < local.settings.w,
         };
-        if is_for_details {
-            return Some(waiting);
+        if is_for_details || writer.renews() {
+            return Some(Waiting::new(destination, writer, since));
         }
-        waiting.go_on(local, convoys);
+        writer.set_out(local.now, convoys, destination, since);
         None
+    }
+
+    pub fn take_turn(&mut self, local: &Local, turn: InTurn) {
+        let claim = Claim {
+            job: Id(turn.job),
+            times_overtaken: turn.times_overtaken,
+            copies: turn.basis.0.reading.digests(&local.store),
+        };
+        self.turn = Some((claim, turn.basis));
+    }
+
+    /// Its client has been waiting `since` then.
+    pub fn set_out(self, now: Time, convoys: &mut WriteConvoys, to: Destination, since: Time) {
+        if self.turn.is_some() {
+            return convoys.send_again(now, &to, since, [self].into());
+        }
+        let weight = self.weight();
+        convoys.join_since(now, since, to, self, weight);
     }
 
     fn new(
@@ -190,8 +209,10 @@ impl Writer {
         context: Option<Context>,
         timestamp: Timestamp,
         stamping: Stamping,
+        renewing: Option<Box<Renewing>>,
     ) -> Self {
-        let needs: SmallVec<[Need; 1]> = plan.needs().collect();
+        let mut needs: SmallVec<[Need; 1]> = plan.needs().collect();
+        needs.extend(renewing.iter().flat_map(|it| it.needs()));
         // The read that checks a cart's size may itself have to save an expiry first.
         let size_check = match needs
             .iter()
@@ -221,6 +242,9 @@ impl Writer {
                 ..Allocation::default()
             },
             delta: Row::default(),
+            renewing,
+            is_for_details: false,
+            before_its_look: None,
             issuers_dead: None,
             was_degraded: false,
             first_report: None,
@@ -248,8 +272,81 @@ impl Writer {
         }
     }
 
+    pub fn renews(&self) -> bool {
+        self.renewing.is_some()
+    }
+
+    /// Works the write out from what its look has `found`. Says whether that holds only in its turn.
+    pub fn go_by(&mut self, found: Option<&Found>) -> Result<bool, Refusal> {
+        let nothing = Row::default();
+        let cart = found.map_or(&nothing, |it| &it.decoded);
+        if (self.renewing.as_ref()).is_some_and(|it| !(it.asked.is_still_wanted)(cart)) {
+            return Err(Refusal::Unwanted);
+        }
+        let Some(found) = found else {
+            return Ok(false);
+        };
+        if self.is_for_details {
+            self.spare_details(cart);
+        }
+        let Some(renewing) = &mut self.renewing else {
+            return Ok(self.is_for_details);
+        };
+        let only_removes = self.plan.needs().next().is_none() && self.plan.graft().is_none();
+        let changes = Changes {
+            ends_first: &self.stamping.ends_first(),
+            seen_by_a_removal: (self.context.as_ref().filter(|_| only_removes)).map(Context::dots),
+        };
+        // Of two writes that each begin the cart, one would miss the other's deadline.
+        let begins_a_cart = renewing.go_by(found, changes, self.stamping.came);
+        self.needs = self.plan.needs().chain(renewing.needs()).collect();
+        self.take_attempt_among(&found.attempts)?;
+        Ok(self.is_for_details || (begins_a_cart && self.needs_dots()))
+    }
+
+    fn take_attempt_among(&mut self, attempts: &Attempts) -> Result<(), Refusal> {
+        let Some((request, (receipts, copy))) = self.request.zip(attempts.0.as_deref()) else {
+            return Ok(());
+        };
+        match Earlier::of(receipts, request, self.marked_timestamp(), copy) {
+            Earlier::Attempt(Receipt {
+                dot, allocation, ..
+            }) if self.can_use(allocation, Some(*dot)) => {
+                let stamped = self.stamping.of_a_retry(copy, allocation);
+                self.repeat_deadlines(lifetime::stored_deadlines(copy));
+                self.take_dots(allocation.clone(), Some(*dot), Some(stamped), None);
+                Ok(())
+            }
+            Earlier::Nothing => Ok(()),
+            Earlier::OnlyItsChanges => Err(Refusal::NeedsARead),
+            Earlier::Attempt(_) | Earlier::AnotherRequest => Err(Refusal::IdempotencyKeyReused),
+        }
+    }
+
+    /// For a retry, before it takes its first attempt's dots.
+    pub fn repeat_deadlines(&mut self, stored: Row) {
+        if let Some(renewing) = &mut self.renewing {
+            renewing.repeat(stored);
+        }
+    }
+
+    /// As its receipt has it.
+    fn marked_timestamp(&self) -> Timestamp {
+        let timestamp = self.allocation.timestamp;
+        match self.request.and(self.renewing.as_ref()) {
+            Some(renewing) => lifetime::marked(timestamp, renewing.asked.lifetime),
+            None => timestamp,
+        }
+    }
+
+    /// Its changes, with its deadline.
+    fn whole_delta(&self) -> Row {
+        (self.renewing.as_ref())
+            .map_or_else(|| self.delta.clone(), |it| self.delta.merge(&it.delta))
+    }
+
     /// Leaves their details to the lines of `cart` that the write leaves. It must not have its dots yet.
-    pub fn spare_details(&mut self, cart: &Row) {
+    fn spare_details(&mut self, cart: &Row) {
         if let Some(context) = &self.context {
             if self.plan.repeats_a_removal(context, cart) {
                 (self.date, self.plan.date, self.plan.began) = (None, None, None);
@@ -295,7 +392,7 @@ impl Writer {
     pub fn wanted(&self) -> Wanted {
         Wanted {
             needs: self.needs.clone(),
-            timestamp: self.allocation.timestamp,
+            timestamp: self.marked_timestamp(),
             request: self.request,
             checked_up_to: self.checked_up_to(),
             needs_numbers: self.needs_numbers,
@@ -321,17 +418,21 @@ impl Writer {
     /// Takes dots that it [can use](Self::can_use), and makes its delta.
     pub fn take_dots(
         &mut self,
-        allocation: Allocation,
+        mut allocation: Allocation,
         receipt: Option<Dot>,
         stamped: Option<Stamped>,
         issuers_dead: Option<Arc<Row>>,
     ) {
+        allocation.timestamp = lifetime::unmarked(allocation.timestamp);
         let context = self.context.as_ref();
         self.stamping
             .take(stamped, &mut self.plan, context, &allocation);
         self.delta = self.stamping.delta(&self.plan, context, &allocation);
         if let Some((hash, dot)) = self.value_hash.zip(allocation.spans.first()) {
             self.delta = self.delta.merge(&Row::version(*dot, hash));
+        }
+        if let Some(renewing) = &mut self.renewing {
+            renewing.take_dot(&self.delta, &allocation, self.stamping.stamp());
         }
         self.expect_its_cause();
         self.needs.clear();
@@ -350,7 +451,10 @@ impl Writer {
         Some(Receipt {
             dot: self.receipt?,
             request: self.request?,
-            allocation: self.allocation.clone(),
+            allocation: Allocation {
+                timestamp: self.marked_timestamp(),
+                ..self.allocation.clone()
+            },
         })
     }
 
@@ -361,6 +465,12 @@ impl Writer {
             .iter()
             .flat_map(|it| idempotency::from_context(&it.records));
         carried.chain(self.receipt())
+    }
+
+    /// Those of the deadlines that it replaces, if its look found them on few disks.
+    fn receipts_of_its_look(&self) -> impl Iterator<Item = Receipt> {
+        let contexts = self.renewing.iter().flat_map(|it| &it.context);
+        contexts.flat_map(|it| idempotency::from_context(&it.records))
     }
 
     fn updated_context(&self, is_degraded: bool) -> Option<Context> {
@@ -386,19 +496,19 @@ impl Writer {
 
     /// Call each time that its delta is sent.
     pub fn flag_early(&mut self, is_cut_off: bool) {
-        let context = self.context.as_ref();
+        let (context, is_cut_off) = (self.context.as_ref(), is_cut_off && !self.renews());
         (self.stamping).flag_early(is_cut_off, &self.delta, context, &self.allocation);
     }
 
     /// Gets ready to go round again, if its replicas have shown that it stands otherwise to a deadline than it seemed to.
     pub fn amend(&mut self, findings: &Findings, now: Instant, was_degraded: bool) -> bool {
-        let (delta, allocation) = (&mut self.delta, &self.allocation);
         let flags = match was_degraded {
-            true => self
-                .stamping
-                .flags(delta, self.context.as_ref(), allocation),
+            true => self.flags(),
             false => Row::default(),
         };
+        (self.renewing.iter_mut()).for_each(|it| it.note_saved(now));
+        let deadline = self.renewing.as_ref().and_then(|it| it.to_review());
+        let (delta, allocation) = ((&mut self.delta, deadline), &self.allocation);
         self.stamping.keep_lone_birth(findings, now, was_degraded);
         let is_amended = self
             .stamping
@@ -409,6 +519,15 @@ impl Writer {
             self.was_degraded |= was_degraded;
         }
         is_amended
+    }
+
+    fn flags(&self) -> Row {
+        let delta = self.whole_delta();
+        let flags = |context| self.stamping.flags(&delta, context, &self.allocation);
+        match self.renewing.as_ref().and_then(|it| it.context.as_ref()) {
+            Some(look) => flags(self.context.as_ref()).merge(&flags(Some(look))),
+            None => flags(self.context.as_ref()),
+        }
     }
 
     /// Says whether the delta lacked any.
@@ -437,18 +556,25 @@ impl Writer {
         laggards: Laggards,
     ) -> Saved {
         let degraded = degraded || self.was_degraded;
+        let (context, renewing) = (self.updated_context(degraded), self.renewing.as_ref());
+        let delta = match renewing {
+            Some(it) => self.delta.merge(&it.delta),
+            None => self.delta,
+        };
+        let late = renewing.filter(|it| it.is_late).map(|_| Renewed::Late);
         Saved {
-            token: self.stamping.token(&self.delta),
-            context: self.updated_context(degraded),
+            token: self.stamping.token(&delta),
+            context,
             known: (self.first_report.as_ref().or(known))
                 .filter(|_| self.report)
                 .cloned(),
-            degraded,
+            degraded: degraded || renewing.is_some_and(|it| it.is_degraded),
             is_on_quorum: has_usual_w && !degraded,
             laggards,
-            renewed: self.stamping.renewed,
+            renewed: self.stamping.renewed.or(late),
+            deadline: renewing.and_then(|it| it.outcome(&delta)),
             is_retry: self.stamping.is_retry,
-            delta: self.delta,
+            delta,
         }
     }
 }
@@ -499,6 +625,14 @@ fn keyed_request(local: &Local, write: &Write) -> Option<KeyedRequest> {
         .as_ref()
         .map(Context::encode)
         .unwrap_or_default();
+    // A removal has a receipt only for its deadline, and may share its key with any other write.
+    let is_a_removal = |changes: &[Change]| Plan::of(changes.to_vec()).needs().next().is_none();
+    let idempotency_key = match &write.edit {
+        Edit::Cart(changes) if write.expires_in.is_some() && is_a_removal(changes) => {
+            &[idempotency_key, &edit[..], &context].concat()[..]
+        }
+        _ => idempotency_key,
+    };
     Some(KeyedRequest::new(
         hasher,
         &write.key,
@@ -525,7 +659,7 @@ pub(super) fn pack(key: &Key, writers: &[Writer]) -> Delta {
     let delta = Row::merge_all(
         &mut writers
             .iter()
-            .map(|writer| writer.delta.clone())
+            .map(Writer::whole_delta)
             .chain(flags.cloned())
             .collect::<SmallVec<[_; 1]>>(),
     );
@@ -541,7 +675,8 @@ pub(super) fn pack(key: &Key, writers: &[Writer]) -> Delta {
     let live = delta.live_dots(Dot::FIRST).take(values.len());
     let values = live.filter_map(|dot| values.remove_entry(&dot)).collect();
 
-    let receipts = (writers.iter().flat_map(Writer::receipts)).filter(|it| it.is_seen_by(&delta));
+    let receipts = (writers.iter()).flat_map(|it| it.receipts().chain(it.receipts_of_its_look()));
+    let receipts = receipts.filter(|it| it.is_seen_by(&delta));
     let receipts = Receipts::new(receipts.collect(), Dots::default());
     let delta = delta.with_receipts(receipts.dots());
     // Writers that go round again may have had different issuers.

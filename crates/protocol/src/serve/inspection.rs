@@ -9,6 +9,7 @@ use cartwheel_ring::NodeId;
 use super::read::answer;
 use crate::message::Id;
 use crate::readiness::Readiness;
+use crate::serve::items::Copies;
 use crate::serve::{self, Ask, Poll, ToReplica, Turn, Wake};
 use crate::store::Page;
 use crate::time::millis;
@@ -89,7 +90,7 @@ impl Inspection {
                 unwanted: Row::default(),
                 have: None,
                 tips: None,
-                even_unfit: true,
+                copies: Copies::Any,
                 evidence: Evidence::None,
             })
         };

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::read::receipts::Tips;
 use crate::Time;
 use crate::expiry::{Belief, Evidence, Renewal, Witness};
-use crate::idempotency::{KeyedRequest, Receipts};
+use crate::idempotency::{IdempotencyId, KeyedRequest, Receipts};
 use crate::leases::Holders;
 use crate::message::{Id, ListRequest, ListResponse};
 use crate::pairs::Covering;
@@ -308,6 +308,8 @@ pub(crate) enum Grant {
     MayBeFull(Fullness),
     /// Only a read can give it the deadline that it asks for.
     NeedsARead,
+    /// Those of an earlier attempt that gave a deadline, with the deadlines to save again. Since level 13.
+    DotsAndDeadlines(Allocation, Dot, Box<Row>),
 }
 
 /// How large a cart is, as far as a home knows.
@@ -504,9 +506,18 @@ pub(crate) struct Ask {
     pub have: Option<Digest>,
     /// Of the receipts in that row.
     pub tips: Option<Tips>,
-    /// Even a node that is not fit to answer is to show its copy.
-    pub even_unfit: bool,
+    pub copies: Copies,
     pub evidence: Evidence,
+}
+
+/// Which nodes are to show their copies. The first two are written as the flag of level 12 is.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Copies {
+    /// Those that are fit to answer.
+    Fit,
+    Any,
+    /// With their receipts under these idempotency keys. Since level 13.
+    AnyWithAttempts(Vec<IdempotencyId>),
 }
 
 /// How far a replica's answer counts.

@@ -22,6 +22,11 @@ fn a_unit_that_reaches_a_removals_home_first_keeps_its_price() {
     add_while_a_removal_is_held(millis(20));
 }
 
+#[test]
+fn a_unit_keeps_its_price_however_long_a_removal_takes_to_reach_its_home() {
+    add_while_a_removal_is_held(millis(200));
+}
+
 fn add_while_a_removal_is_held(after: std::time::Duration) {
     for removal in removals() {
         let (mut cluster, owners @ [a, ..]) = priced_mug();
@@ -138,12 +143,6 @@ fn the_date_of_a_removal_in_an_earlier_cut_costs_no_unit_its_price() {
 
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic = "the price is lost"]
-    fn a_unit_keeps_its_price_however_long_a_removal_takes_to_reach_its_home() {
-        add_while_a_removal_is_held(millis(200));
-    }
 
     #[test]
     #[should_panic = "the replaced price is back"]

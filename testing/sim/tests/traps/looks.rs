@@ -1,5 +1,7 @@
 //! The read that a removal makes for the sake of its lines' details, and the units that it cannot find.
 
+mod expires_in;
+
 use cartwheel_causal::{Change, details_of};
 use cartwheel_protocol::{Edit, Found, Read, Reply, Request, Write};
 use cartwheel_sim::{Cluster, Host, cart, millis, seconds};

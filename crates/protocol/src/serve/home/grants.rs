@@ -12,6 +12,7 @@ use super::offers::{Asker, Numbered, Offers};
 use super::stamping::Stamper;
 use crate::Map;
 use crate::idempotency::Receipt;
+use crate::idempotency::lifetime::{Earlier, mark_of, stored_deadlines};
 use crate::report::{added_to, why_no_sum};
 use crate::serve::{Fullness, Grant, Number, Offer, Stamped, Turn, Wanted};
 use crate::store::{StoreUnavailable, read_all};
@@ -98,7 +99,7 @@ pub(super) fn grant(
     };
     let stamper = Stamper::new(turn, key, &row);
     let sifted = SmallVec::<[_; 1]>::from_iter(group.iter().map(|it| {
-        let mut sources = sources(&it.number.writes, &it.known.records);
+        let mut sources = sources(&it.number.writes, &it.known.records, &row);
         let stamps = stamps(&stamper, &it.number.writes, &mut sources);
         let growth = match key.space() {
             Space::Cart => hold_back(turn, &row, &promised, &it.number.writes, &mut sources),
@@ -151,6 +152,11 @@ pub(super) fn grant(
                         allocation,
                         takes_receipt(write).then(|| receipts.next()).flatten(),
                     )
+                }
+                Source::Recorded(Receipt {
+                    dot, allocation, ..
+                }) if mark_of(allocation.timestamp) != 0 => {
+                    Grant::DotsAndDeadlines(allocation, dot, stored_deadlines(&row).into())
                 }
                 Source::Recorded(Receipt {
                     dot, allocation, ..
@@ -209,7 +215,7 @@ fn hold_back(
     )
 }
 
-fn sources(writes: &[Wanted], all_recorded: &Records) -> SmallVec<[Source; 1]> {
+fn sources(writes: &[Wanted], all_recorded: &Records, copy: &Row) -> SmallVec<[Source; 1]> {
     let mut first_in_batch = Map::default();
     let mut sources = SmallVec::new();
     for (place, (write, recorded)) in writes.iter().zip(all_recorded).enumerate() {
@@ -218,14 +224,18 @@ fn sources(writes: &[Wanted], all_recorded: &Records) -> SmallVec<[Source; 1]> {
             continue;
         };
         let first = *first_in_batch.entry(request.id).or_insert(place);
+        let marks = [&writes[first], write].map(|it| mark_of(it.timestamp));
+        let is_like_the_first =
+            writes[first].request == write.request && (marks[0] == marks[1] || marks.contains(&0));
         sources.push(
-            match recorded.iter().find(|record| record.request == request) {
-                Some(record) => Source::Recorded(record.clone()),
-                None if !recorded.is_empty() || writes[first].request != write.request => {
-                    Source::KeyReused
-                }
-                None if first < place => Source::Beside(first),
-                None => Source::New,
+            match Earlier::of(recorded, request, write.timestamp, copy) {
+                Earlier::Attempt(record) => Source::Recorded(record.clone()),
+                Earlier::OnlyItsChanges => Source::NeedsARead,
+                Earlier::AnotherRequest => Source::KeyReused,
+                Earlier::Nothing if !is_like_the_first => Source::KeyReused,
+                // Two attempts may have worked out different deadlines, which cannot share a dot.
+                Earlier::Nothing if first < place && marks == [0, 0] => Source::Beside(first),
+                Earlier::Nothing => Source::New,
             },
         );
     }

@@ -18,15 +18,16 @@ use self::quorum::{Support, Tally, Verdict};
 use self::receipts::Tips;
 use self::sharing::Sharing;
 use crate::expiry::{self, Clearance, Evidence, Findings, Machine, Witness, Witnesses};
+use crate::idempotency::{IdempotencyId, Receipt};
 use crate::membership::Backing;
 use crate::message::Id;
 use crate::readiness::Readiness;
-use crate::serve::items::Tenure;
+use crate::serve::items::{Copies, Tenure};
 use crate::serve::{self, Ask, Duty, Peers, Poll, Standing, ToReplica, Turn, Vote, Wake};
 use crate::store::{Digest, Page, PageStart, Parcel};
 use crate::timing::read::{DEGRADE_AFTER, RECHECK, RING_PATIENCE, TOKEN_PATIENCE};
 use crate::timing::serve::{ASK_AGAIN_AFTER, LATE_ANSWER};
-use crate::{Found, Moment, Read, Reads, Refusal, Source, Time};
+use crate::{Attempts, Found, Moment, Read, Reads, Refusal, Source, Time};
 
 pub(super) use self::page::answer;
 
@@ -84,6 +85,9 @@ pub(crate) struct Reading {
     /// What a sweep could destroy when it began.
     clearance: Option<Box<Clearance>>,
     sharing: Sharing,
+    /// The idempotency keys whose receipts it seeks, and those that it has found.
+    sought: Vec<IdempotencyId>,
+    attempts: Vec<Receipt>,
     /// Once it has ended, for its caller to see to.
     pub repair: Option<Box<Repair>>,
     /// It has ended once, and is only to take in a later copy. The writes in that are on their way to the other owners.
@@ -100,6 +104,7 @@ impl Reading {
         read: Read,
         known_dead: Row,
         clearance: Option<Clearance>,
+        sought: Vec<IdempotencyId>,
     ) -> Self {
         let now = turn.now;
         let partition = turn.partition_of(&read.key);
@@ -129,6 +134,8 @@ impl Reading {
             clearance: clearance.map(Box::new),
             repair: None,
             sharing: Sharing::default(),
+            sought,
+            attempts: Vec::new(),
             is_resumed: false,
             needs_causes: false,
         };
@@ -150,7 +157,9 @@ impl Reading {
             && let Ok(mut page) = turn.page(&reading.read.key, start)
             && reading.make_room_for(&page)
             && let Ok(row) = turn.store.decode(&reading.read.key, &page.row)
+            && let Ok(attempts) = turn.attempts_under(partition, &reading.sought)
         {
+            reading.attempts = attempts;
             reading.tips = Tips::of(row.receipts());
             reading.sharing.take_receipts(&mut page);
             reading.merged = Some(row);
@@ -273,6 +282,9 @@ impl Reading {
         vote: &Vote,
         page: Option<Page>,
     ) {
+        let receipts = page.iter().flat_map(|it| it.receipts.values());
+        let is_sought = |it: &&Receipt| self.sought.contains(&it.request.id);
+        self.attempts.extend(receipts.filter(is_sought).cloned());
         let is_fit = vote.readiness > Readiness::WriteOnly;
         let is_wanted = is_fit || self.poll.is_holder(node);
         let copy = match page {
@@ -474,10 +486,20 @@ impl Reading {
                 unwanted: unwanted(read, known_dead),
                 have,
                 tips: self.tips.clone(),
-                even_unfit: is_holder || read.or_any_copy,
+                copies: match is_holder || read.or_any_copy {
+                    _ if !self.sought.is_empty() => Copies::AnyWithAttempts(self.sought.clone()),
+                    true => Copies::Any,
+                    false => Copies::Fit,
+                },
                 evidence: read.evidence,
             })
         });
+    }
+
+    /// For its answer, whose row as it is `stored` expiry has yet to hide anything in.
+    pub fn attempts_in(&self, stored: &Arc<Row>) -> Attempts {
+        let found = || Arc::new((self.attempts.clone(), stored.clone()));
+        Attempts((!self.attempts.is_empty()).then(found))
     }
 
     /// Whether some replica that is fit to answer has answered.

@@ -3,12 +3,13 @@
 use cartwheel_causal::{Dots, Row};
 use cartwheel_ring::{Key, Partition};
 
+use crate::idempotency::{IdempotencyId, Receipt, Receipts};
 use crate::readiness::Readiness;
 use crate::serve::holdings::Holdings;
-use crate::serve::items::Tenure;
+use crate::serve::items::{Copies, Tenure};
 use crate::serve::read::receipts::MAX_FETCHED;
 use crate::serve::{Ask, Reply, Shared, Turn, Vote};
-use crate::store::{Page, PageStart, Parcel, StoreUnavailable};
+use crate::store::{Page, PageStart, Parcel, StoreUnavailable, read_all};
 
 pub(super) fn answer(
     turn: &mut Turn,
@@ -21,19 +22,28 @@ pub(super) fn answer(
         unwanted,
         have,
         tips,
-        even_unfit,
+        copies,
         evidence,
     } = ask;
     let partition = turn.partition_of(key);
     let is_fit = turn.partitions.of(partition).readiness > Readiness::WriteOnly;
-    let is_news = (is_fit || *even_unfit)
+    let attempts = match copies {
+        Copies::AnyWithAttempts(ids) => turn.attempts_under(partition, ids),
+        Copies::Fit | Copies::Any => Ok(Vec::new()),
+    };
+    let is_news = (is_fit || !matches!(copies, Copies::Fit))
         && (*have != Some(turn.store.digest(key)?)
+            || attempts.as_ref().is_ok_and(|it| !it.is_empty())
             || !turn.store.unsynced_receipts(key).is_empty());
     let start = PageStart {
         from: *page,
         unwanted,
     };
     let mut page = is_news.then(|| turn.page(key, start)).transpose()?;
+    let attempts = Receipts::new(attempts?, Dots::default());
+    if let Some(page) = &mut page {
+        page.receipts.add(attempts);
+    }
     if let Some((page, tips)) = page.as_mut().zip(tips.as_ref()) {
         let row = turn.store.decode(key, &page.row)?;
         let wanted = tips.wanted_of(row.receipts());
@@ -63,6 +73,17 @@ impl Turn<'_> {
             is_everywhere: self.is_everywhere(key, &page.row),
             ..page
         })
+    }
+
+    /// The receipts that this node has under these idempotency keys.
+    pub fn attempts_under(
+        &mut self,
+        partition: Partition,
+        ids: &[IdempotencyId],
+    ) -> Result<Vec<Receipt>, StoreUnavailable> {
+        let attempts: Vec<_> = read_all(ids.iter().map(|id| self.store.attempts(partition, *id)))?;
+        let is_numbered = |it: &Receipt| it.dot != Receipt::UNNUMBERED;
+        Ok(attempts.into_iter().flatten().filter(is_numbered).collect())
     }
 
     /// Whether every other owner is known to have this node's row on disk.
