@@ -35,7 +35,6 @@ mod strings;
 mod view;
 
 pub use command::{Command, Footing};
-pub use draft::OVERFLOW;
 pub use edit::{Edit, End, Pop};
 pub use image::Image;
 pub use job::{Fields, Job, Kind, MAX_CHANGES};

@@ -6,9 +6,10 @@ use cartwheel_causal::whole_number;
 use serde::{Deserialize, Serialize};
 
 use crate::draft::Draft;
+use crate::draft::OVERFLOW;
 use crate::increments::Amount;
 use crate::numbers::{NOT_A_FLOAT, NOT_AN_INTEGER, decimal, decimal_text, float};
-use crate::{Contents, OVERFLOW, Reply, fields};
+use crate::{Contents, Reply, fields};
 
 /// The longest string, field's value or element.
 pub const MAX_VALUE_BYTES: usize = 1 << 20;

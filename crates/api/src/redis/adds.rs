@@ -4,19 +4,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cartwheel_causal::{Change, Context, Field, Row};
+use cartwheel_causal::{Change, Field, Row};
 use cartwheel_commands::{Answer, Command, Job, Reply};
 use cartwheel_expiry::timeline::Timeline;
-use cartwheel_protocol::{Edit, Read, Refusal, Renewed, Request, Saved, Write};
+use cartwheel_protocol::{Read, Refusal, Renewed, Request, Saved, Write};
 use cartwheel_ring::Key;
 use foldhash::HashMap;
 
-use super::ask::{adding, may_have_expired, overflows, quantity_after_add};
+use super::ask::{adding, may_have_expired, quantity_after_add};
 use super::attempt::{Attempt, Ran};
 use super::execution::{Execution, Snapshot};
 use crate::store::{self, Failure};
 
-/// Saves a job's `adds` as one write. If one found no number, or overflowed, none stays and there are no answers: only a
+/// Saves a job's `adds` as one write. If its home foresees that one finds no number, or overflows, none is saved and there are no answers: only a
 /// read can tell which of them fit. The same goes for a `lifetime` that needs a read.
 pub async fn save(
     execution: Execution<'_>,
@@ -51,11 +51,6 @@ pub async fn save(
     }
     if !only_renews && may_have_expired(&saved) {
         learn_what_is_left(execution, key.clone(), &mut saved).await;
-    }
-    let has_overflowed = |it: &Command| it.adds().any(|(field, _)| overflows(&saved, field, 0));
-    if job.commands().iter().any(has_overflowed) {
-        take_back(execution, key, &saved).await?;
-        return Ok(None);
     }
     Ok(Some(Ran {
         is_renewed_late: saved.renewed == Some(Renewed::Late)
@@ -133,15 +128,6 @@ fn expired_before(add: &Row, known: &Row) -> Row {
     let stamp = add.live_stamps().find_map(|(.., stamp)| stamp);
     let timeline = Timeline::as_of(known, stamp.unwrap_or_default().made);
     timeline.moment(None).hidden().clone()
-}
-
-/// Removes the units that an add has just saved, and nothing else.
-pub async fn take_back(execution: Execution<'_>, key: &Key, add: &Saved) -> Result<(), Failure> {
-    let write = Write {
-        context: Some(Context::of(&add.token)),
-        ..Write::of(key.clone(), Edit::Cart(vec![Change::Clear]))
-    };
-    store::saved(execution.save(key, Request::Write(write)).await).map(drop)
 }
 
 #[cfg(test)]

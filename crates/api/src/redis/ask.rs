@@ -34,7 +34,7 @@ impl Ask {
         };
         Self {
             request: Request::Write(adding(key.clone(), vec![add])),
-            shape: Shape::Increment { key, field },
+            shape: Shape::Quantity { key, field },
         }
     }
 }
@@ -59,40 +59,22 @@ pub enum Shape {
     Receipt(Key),
     /// A line's quantity, as those who confirmed a write know it.
     Quantity { key: Key, field: Field },
-    /// The same for `HINCRBY`, which takes its add back if the sum turns out not to fit in 64 bits.
-    Increment { key: Key, field: Field },
 }
 
 impl Shape {
-    /// The key and the add, if this is the outcome of an `HINCRBY` that overflowed.
-    pub fn overflow_in<'a>(
-        &'a self,
-        outcome: &'a Result<node::Reply, Stopped>,
-    ) -> Option<(&'a Key, &'a Saved)> {
-        match (self, outcome) {
-            (Self::Increment { key, field }, Ok(node::Reply::Saved(saved)))
-                if overflows(saved, field, 0) =>
-            {
-                Some((key, saved))
-            }
-            _ => None,
-        }
-    }
-
     /// The key, if this is the outcome of an add to a cart whose deadline seems to have passed.
     pub fn expiry_in(&self, outcome: &Result<node::Reply, Stopped>) -> Option<&Key> {
         match (self, outcome) {
-            (
-                Self::Increment { key, .. } | Self::Quantity { key, .. },
-                Ok(node::Reply::Saved(saved)),
-            ) => may_have_expired(saved).then_some(key),
+            (Self::Quantity { key, .. }, Ok(node::Reply::Saved(saved))) => {
+                may_have_expired(saved).then_some(key)
+            }
             _ => None,
         }
     }
 
     /// Whether the node must be asked something more, before the reply can be written.
     pub fn is_unfinished(&self, outcome: &Result<node::Reply, Stopped>) -> bool {
-        self.overflow_in(outcome).is_some() || self.expiry_in(outcome).is_some()
+        self.expiry_in(outcome).is_some()
     }
 
     pub fn fill(
@@ -116,7 +98,7 @@ impl Shape {
                     .bulk(token)
                     .optional(context);
             }
-            Self::Quantity { field, .. } | Self::Increment { field, .. } => {
+            Self::Quantity { field, .. } => {
                 quantity_after_add(&store::saved(outcome)?, field, 0, reply)
             }
         }
@@ -126,13 +108,13 @@ impl Shape {
 
 /// Writes what `HINCRBY` answers with, leaving out so many `later` units.
 ///
-/// If the quantity is not known, or the add was kept beside a value that is no number, the answer is nil. After an
+/// If the quantity is not known, or the add has overflowed or was kept beside a value that is no number, the answer is nil. After an
 /// error, the client would send the add again. A report with no line is from after the add's turn, and so tells nothing.
 pub fn quantity_after_add(saved: &Saved, field: &Field, later: u64, reply: &mut Reply) {
     let value = |line: Line<'_>| {
         let line = line.before_adding(later);
         match (line.value(), line.sum()) {
-            (Value::Number(number), Some(_)) => Some(number),
+            (Value::Number(number), Some(sum)) if sum <= i64::MAX.into() => Some(number),
             _ => None,
         }
     };
@@ -150,16 +132,6 @@ pub fn quantity_after_add(saved: &Saved, field: &Field, later: u64, reply: &mut 
 /// Whether the quantities that an add was told of belong to a cart that has expired or is past its deadline, by this node's clock.
 pub fn may_have_expired(saved: &Saved) -> bool {
     (saved.known.as_deref()).is_some_and(|known| node::may_have_expired(known, clock::timestamp()))
-}
-
-/// Whether the field's value and the units added to it come to more than a number can show.
-pub fn overflows(saved: &Saved, field: &[u8], later: u64) -> bool {
-    saved
-        .known
-        .as_ref()
-        .and_then(|known| known.line(field))
-        .and_then(|line| line.before_adding(later).sum())
-        .is_some_and(|sum| sum > i64::MAX.into())
 }
 
 fn contents(key: &Key, found: &Found, store: &Store, reply: &mut Reply) {

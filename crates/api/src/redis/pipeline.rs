@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 use std::task::{Context, Poll, ready};
 
-use cartwheel_commands::{Command, OVERFLOW, Protocol, Reply, Step, View};
+use cartwheel_commands::{Command, Protocol, Reply, Step, View};
 use cartwheel_protocol::{self as node, Request};
 use cartwheel_ring::Key;
 use cartwheel_runtime::{Pending, Room, Stopped};
@@ -396,10 +396,7 @@ impl<'a> Pipeline<'a> {
         let before = |sequence| self.places.partition_point(|it| it.sequence < sequence);
         for at in before(*group.commands.start())..before(group.commands.end() + 1) {
             let Queued {
-                place,
-                sequence,
-                protocol,
-                ..
+                place, sequence, ..
             } = &mut self.places[at];
             if matches!(place, Place::Asked { turn: Some(turn), .. } if group.has(turn))
                 && let Place::Asked {
@@ -410,7 +407,7 @@ impl<'a> Pipeline<'a> {
                     turn,
                 } = std::mem::replace(place, Place::Running)
             {
-                let (environment, sequence, protocol) = (self.environment, *sequence, *protocol);
+                let (environment, sequence) = (self.environment, *sequence);
                 let execution = Execution {
                     environment,
                     sequence,
@@ -418,7 +415,7 @@ impl<'a> Pipeline<'a> {
                 self.run(execution, async move {
                     let mut outcome = pending.await;
                     environment.own_writes.take_in(&key, demands, &mut outcome);
-                    follow_up(execution, Fetched { outcome, shape }, turn, protocol).await
+                    follow_up(execution, Fetched { outcome, shape }, turn).await
                 });
             }
         }
@@ -626,12 +623,11 @@ impl<'a> Pipeline<'a> {
         else {
             unreachable!("only such a command has an outcome");
         };
-        let protocol = queued.protocol;
         let needs_more =
             matches!(outcome, Ok(node::Reply::TooLarge { .. })) || shape.is_unfinished(&outcome);
         let fetched = Fetched { outcome, shape };
         self.places[at].place = match needs_more {
-            true => self.run(execution, follow_up(execution, fetched, turn, protocol)),
+            true => self.run(execution, follow_up(execution, fetched, turn)),
             false => Place::Fetched(Box::new(fetched)),
         };
     }
@@ -706,7 +702,7 @@ impl<'a> Pipeline<'a> {
                 },
             };
             (
-                conclude(execution, Fetched { outcome, shape }, protocol).await,
+                conclude(execution, Fetched { outcome, shape }).await,
                 permit,
             )
         })
@@ -775,31 +771,25 @@ async fn follow_up(
     execution: Execution<'_>,
     Fetched { outcome, shape }: Fetched,
     _turn: Option<Turn>,
-    protocol: Protocol,
 ) -> (Place, Option<MemoryPermit>) {
     let (outcome, permit) = match outcome {
         Ok(node::Reply::TooLarge { read, bytes }) => execution.fetch(*read, Some(bytes)).await,
         outcome => (outcome, None),
     };
     (
-        conclude(execution, Fetched { outcome, shape }, protocol).await,
+        conclude(execution, Fetched { outcome, shape }).await,
         permit,
     )
 }
 
-/// Passes on the node's answer. An `HINCRBY` that overflowed is first taken back, and is answered with Redis's error.
-async fn conclude(execution: Execution<'_>, mut fetched: Fetched, protocol: Protocol) -> Place {
+/// Passes on the node's answer. That of an add leaves out what has expired.
+async fn conclude(execution: Execution<'_>, mut fetched: Fetched) -> Place {
     if let Some(key) = fetched.shape.expiry_in(&fetched.outcome).cloned()
         && let Ok(node::Reply::Saved(add)) = &mut fetched.outcome
     {
         adds::learn_what_is_left(execution, key, add).await;
     }
-    let Some((key, add)) = fetched.shape.overflow_in(&fetched.outcome) else {
-        return Place::Fetched(Box::new(fetched));
-    };
-    let mut reply = Reply::new(protocol);
-    let outcome = Box::pin(adds::take_back(execution, key, add)).await;
-    answered(outcome.map(|()| _ = reply.error("ERR", OVERFLOW)), reply)
+    Place::Fetched(Box::new(fetched))
 }
 
 fn answered(outcome: Result<(), Failure>, mut reply: Reply) -> Place {

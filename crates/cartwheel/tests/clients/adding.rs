@@ -1,11 +1,11 @@
 //! What a positive `HINCRBY` is answered with, though it makes no read.
 
 use anyhow::{Result, ensure};
-use cartwheel_harness::Cluster;
+use cartwheel_harness::{Cluster, Spec};
 
 use crate::known_issues::in_the_west_alone;
 use crate::resp::Redis;
-use crate::{one_node, redis, three_nodes};
+use crate::{BINARY, assert_has, one_node, redis, three_nodes};
 
 #[test]
 fn hincrby_on_text_is_refused() -> Result<()> {
@@ -73,6 +73,45 @@ fn an_add_that_is_kept_beside_text_is_answered_with_no_quantity() -> Result<()> 
     cluster.heal()?;
     cluster.settle()?;
     assert_eq!(redis.say("HGET k mug")?, "blue");
+    Ok(())
+}
+
+/// The east is cut off with two nodes, so it saves an add that only its own copy speaks against.
+#[test]
+fn an_add_that_overflows_and_is_saved_stays_and_is_told_no_number() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
+    let mut redis = redis(&cluster)?;
+    let fits = format!("[:{} $-1]", i64::MAX - 1);
+    let cases = [
+        ("{t}a", &["HINCRBY {t}a mug 3"][..], "$-1"),
+        ("{t}b", &["CART.ADD {t}b mug 3 ID click"], "$-1"),
+        (
+            "{t}c",
+            &["MULTI", "HINCRBY {t}c mug 1", "HINCRBY {t}c mug 2", "EXEC"],
+            &fits,
+        ),
+    ];
+    for (key, ..) in cases {
+        redis.call(&format!("HSET {key} mug {}", i64::MAX - 2))?;
+    }
+    cluster.settle()?;
+    cluster.cut_off(&["east-1", "east-2"])?;
+    for (key, commands, expected) in cases {
+        let reply = redis.pipeline(commands)?.pop().unwrap().to_string();
+        // In an outage any add may be told no number.
+        assert!(reply == expected || reply == "[$-1 $-1]", "{key}: {reply}");
+    }
+    cluster.heal()?;
+    cluster.settle()?;
+    for (key, ..) in cases {
+        assert_eq!(redis.say(&format!("HGET {key} mug"))?, i64::MAX.to_string());
+        assert_has(redis.say(&format!("HINCRBY {key} mug 1"))?, "overflow");
+        let lowered = redis.say(&format!("HINCRBY {key} mug -5"))?;
+        assert_eq!(lowered, format!(":{}", i64::MAX - 5));
+    }
     Ok(())
 }
 

@@ -1,7 +1,7 @@
 //! `HINCRBY` makes no read, unless its home finds no number to add to.
 
-use cartwheel_causal::{Change, STRING_FIELD};
-use cartwheel_protocol::{Edit, Refusal, Reply, Request, Write};
+use cartwheel_causal::{Change, STRING_FIELD, Value};
+use cartwheel_protocol::{Edit, Read, Refusal, Reply, Request, Write};
 use cartwheel_sim::{Cluster, Host, SlowLink, cart, millis, seconds};
 
 use crate::known_issues::cluster_of;
@@ -64,43 +64,62 @@ fn an_add_to_a_string_is_refused_although_the_lines_of_an_expired_cart_are_still
     );
 }
 
-/// Sets the mugs to two below the largest number through one owner, and adds three through the owner `via`.
-fn assert_overflow_is_refused(cluster: &mut Cluster, via: Host) {
-    let write = |change| Write::of(cart("k"), Edit::Cart(vec![change]));
-    let set = write(Change::assigning_number(b"mug"[..].into(), i64::MAX - 2));
-    cluster.ask_unrecorded(0, Request::Write(set));
-    let mut add = |quantity| {
-        let field = b"mug"[..].into();
-        let add = Write {
-            needs_numbers: true,
-            report: true,
-            ..write(Change::Add { field, quantity })
-        };
-        cluster.ask_unrecorded(via, Request::Write(add))
+/// Sets the mugs to two below the largest number, through the first owner.
+fn nearly_fill(cluster: &mut Cluster) {
+    let set = Change::assigning_number(b"mug"[..].into(), i64::MAX - 2);
+    let write = Write::of(cart("k"), Edit::Cart(vec![set]));
+    cluster.ask_unrecorded(0, Request::Write(write));
+}
+
+/// As `HINCRBY` does.
+fn add_mugs(cluster: &mut Cluster, via: Host, quantity: u32) -> Option<Reply> {
+    let field = b"mug"[..].into();
+    let add = Write {
+        needs_numbers: true,
+        report: true,
+        ..Write::of(cart("k"), Edit::Cart(vec![Change::Add { field, quantity }]))
     };
-    assert!(
-        matches!(add(3), Some(Reply::Refused(it)) if it.is_client_error()),
-        "an add that overflows was saved"
-    );
-    assert!(matches!(add(2), Some(Reply::Saved(_))));
+    cluster.ask_unrecorded(via, Request::Write(add))
 }
 
 #[test]
 fn an_add_that_overflows_is_refused_before_it_is_saved() {
-    assert_overflow_is_refused(&mut cluster_of(1), 0);
+    let mut cluster = cluster_of(1);
+    nearly_fill(&mut cluster);
+    assert!(
+        matches!(add_mugs(&mut cluster, 0, 3), Some(Reply::Refused(it)) if it.is_client_error()),
+        "an add that overflows was saved"
+    );
+    assert!(matches!(
+        add_mugs(&mut cluster, 0, 2),
+        Some(Reply::Saved(_))
+    ));
+}
+
+/// Its report has the whole sum, from which its client is told no number.
+#[test]
+fn an_add_that_overflows_a_number_which_its_home_has_missed_stays_and_shows_the_largest() {
+    let mut cluster = cluster_of(1);
+    cluster.hold(|it| {
+        it.to == 2 && ((it.from == 0 && it.carries_write()) || it.perhaps().is_background())
+    });
+    nearly_fill(&mut cluster);
+    let Some(Reply::Saved(saved)) = add_mugs(&mut cluster, 2, 3) else {
+        panic!("the add was not saved");
+    };
+    let read = cluster.ask_unrecorded(1, Request::Read(Read::of(cart("k"))));
+    let Some(Reply::Found(found)) = read else {
+        panic!("the cart was not read");
+    };
+    for row in [&*saved.known.unwrap(), &*found.decoded] {
+        let mugs = row.line(b"mug").unwrap();
+        assert_eq!(mugs.sum(), Some(i128::from(i64::MAX) + 1));
+        assert!(matches!(mugs.value(), Value::Number(i64::MAX)));
+    }
 }
 
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic = "an add that overflows was saved"]
-    fn an_add_that_overflows_a_number_which_its_home_has_missed_is_not_saved() {
-        let mut cluster = cluster_of(1);
-        cluster
-            .hold(|it| it.to == 2 && ((it.from == 0 && it.carries_write()) || it.is_background()));
-        assert_overflow_is_refused(&mut cluster, 2);
-    }
 
     /// It cannot be taken back, since its retry would pass for saved.
     #[test]
