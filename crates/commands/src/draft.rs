@@ -61,6 +61,10 @@ pub struct Draft<'a> {
     pub max_reply_bytes: usize,
 }
 
+pub fn gives_a_deadline(change: &Change) -> bool {
+    matches!(change, Change::Set { field, .. } if **field == *DEADLINE)
+}
+
 impl<'a> Draft<'a> {
     pub fn new(basis: Basis<'a>) -> Self {
         let (read, deadline) = (basis.row, Deadline::of(basis.row));
@@ -123,8 +127,8 @@ impl<'a> Draft<'a> {
             error.error("UNCONFIRMED", RENEWED_UNSEEN);
             reply.bytes.splice(zero, error.bytes);
         }
-        let renews = |it: &Change| matches!(it, Change::Set { field, .. } if **field == *DEADLINE);
-        !self.plan.clears() && self.changes[self.earlier_changes..].iter().any(renews)
+        let own_changes = &self.changes[self.earlier_changes..];
+        !self.plan.clears() && own_changes.iter().any(gives_a_deadline)
     }
 
     /// Writes one command's reply. As in Redis, a command that fails changes nothing, and later ones go on.
@@ -163,6 +167,16 @@ impl<'a> Draft<'a> {
     /// Whether a deadline is to be written for a key that is out of sight. A write that also made the key could not say that.
     pub fn renews_unseen(&self) -> bool {
         self.unseen_renewal.is_some()
+    }
+
+    /// Whether the key is now to expire sooner than it was when it was read.
+    pub fn shortens_life(&self) -> bool {
+        let (old, new) = (
+            Deadline::of(self.read),
+            self.deadline.or(self.unseen_renewal),
+        );
+        let end = |deadline| self.now.expiry_of(deadline).unwrap_or(i64::MAX);
+        end(new) < end(old)
     }
 
     pub fn has_changes(&self) -> bool {

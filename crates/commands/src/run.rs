@@ -9,7 +9,7 @@ use cartwheel_causal::{Change, Row, Timestamp};
 use cartwheel_expiry::Moment;
 use serde::{Deserialize, Serialize};
 
-use crate::draft::Draft;
+use crate::draft::{Draft, gives_a_deadline};
 use crate::entries::entries;
 use crate::pattern::Search;
 use crate::{
@@ -38,7 +38,7 @@ pub struct Basis<'a> {
 }
 
 /// What a job comes to.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub struct Outcome {
     /// To be written together, with the context of the row. There is no write if there are none.
     pub changes: Vec<Change>,
@@ -47,6 +47,17 @@ pub struct Outcome {
     pub answers: Vec<Answer>,
     /// The concurrent versions that a `SET` has replaced, apart from the one that `GET` would have shown.
     pub replaced_versions: usize,
+    /// The changes give the key a deadline that is sooner than the one that was read, or its first.
+    pub shortens_life: bool,
+}
+
+impl Outcome {
+    /// For a write that is made late, when such a deadline could take what others have added since. Says whether there was one.
+    pub fn drop_shorter_deadline(&mut self) -> bool {
+        let had_one = std::mem::take(&mut self.shortens_life);
+        self.changes.retain(|it| !(had_one && gives_a_deadline(it)));
+        had_one
+    }
 }
 
 /// What one command comes to.
@@ -280,6 +291,7 @@ impl<'a> Run<'a> {
             changes,
             answers: std::mem::take(&mut self.answers),
             replaced_versions: self.draft.replaced_versions,
+            shortens_life: self.draft.shortens_life(),
         }
     }
 }

@@ -43,6 +43,7 @@ pub use self::queue::Lines;
 use self::reads::SizeHints;
 pub use self::reads::{
     ReplyMemory, SMALL_ROW_BYTES, memory_to_read, read_together, read_within_budget,
+    reserve_together, with_room_to_grow,
 };
 pub use self::scheduler::Scheduler;
 use crate::auth::Credentials;

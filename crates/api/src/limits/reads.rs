@@ -31,6 +31,11 @@ pub const fn memory_to_read(row_bytes: usize) -> usize {
     row_bytes.saturating_mul(3)
 }
 
+/// With this room, the read of a busy row ends.
+pub const fn with_room_to_grow(row_bytes: usize) -> usize {
+    row_bytes + row_bytes / 8
+}
+
 /// The sizes of large rows that were read lately, so that a busy one is not read twice each time.
 pub struct SizeHints(Box<[AtomicU64]>);
 
@@ -115,8 +120,7 @@ pub async fn read_within_budget(
         let mut permit = None;
         read.max_bytes = SMALL_ROW_BYTES;
         if let Some(bytes) = known_bytes {
-            // Room to grow, so that the read of a busy row ends.
-            read.max_bytes = bytes + bytes / 8;
+            read.max_bytes = with_room_to_grow(bytes);
             permit = Some(Box::pin(memory.reserve(memory_to_read(read.max_bytes))).await);
         } else if read.key.space() == Space::Object {
             permit = MemoryPermit::try_spare(memory.client(), memory_to_read(OBJECT_GUESS_BYTES));
@@ -142,6 +146,17 @@ pub async fn read_within_budget(
     }
 }
 
+/// One permit for rows of so many bytes in all. `None` if that is too many.
+pub async fn reserve_together(
+    memory: &(impl ReplyMemory + Sync),
+    bytes: usize,
+) -> Option<MemoryPermit> {
+    match bytes <= MOST_BYTES_TOGETHER {
+        true => Some(memory.reserve(memory_to_read(bytes)).await),
+        false => None,
+    }
+}
+
 /// Reads many carts. `None` if they are too large together. Each outcome is first given to `amend`.
 ///
 /// A request may hold only one permit, so it reserves for all the rows together. If some turn out larger, it gives
@@ -156,11 +171,10 @@ pub async fn read_together(
         .iter_mut()
         .for_each(|read| read.max_bytes = GUESSED_ROW_BYTES);
     loop {
-        let bytes: usize = reads.iter().map(|read| read.max_bytes).sum();
-        if bytes > MOST_BYTES_TOGETHER {
+        let bytes = reads.iter().map(|read| read.max_bytes).sum();
+        let Some(permit) = reserve_together(memory, bytes).await else {
             return Ok(None);
-        }
-        let permit = memory.reserve(memory_to_read(bytes)).await;
+        };
         let calls = stream::iter(reads.clone())
             .map(|read| memory.client().call(handle, Request::Read(read)));
         let mut outcomes: Vec<_> = calls.buffered(READS_AT_ONCE).collect().await;
@@ -168,7 +182,7 @@ pub async fn read_together(
         let mut found = Vec::new();
         for (read, outcome) in reads.iter_mut().zip(outcomes) {
             match outcome {
-                Ok(Reply::TooLarge { bytes, .. }) => read.max_bytes = bytes + bytes / 8,
+                Ok(Reply::TooLarge { bytes, .. }) => read.max_bytes = with_room_to_grow(bytes),
                 outcome => found.push(store::found(outcome)?),
             }
         }

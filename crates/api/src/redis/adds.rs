@@ -67,15 +67,7 @@ async fn renew_from_a_read(execution: Execution<'_>, key: &Key, job: &Job) -> bo
         return true;
     };
     let job = &Job::of(Command::of(last.clone()));
-    let ran = Attempt {
-        execution,
-        key,
-        job,
-        guard: None,
-        is_approved: false,
-    }
-    .edit()
-    .await;
+    let ran = Attempt::of(execution, key, job).edit().await;
     ran.is_ok_and(|it| it.unsaved.is_none() && !it.is_renewed_late && it.answers[0].reply.is_ok())
 }
 

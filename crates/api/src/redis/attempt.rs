@@ -1,12 +1,15 @@
 //! What a job asks of the node: the read that its commands need, and the write that they come to.
 
 use std::ops::ControlFlow::{self, Break, Continue};
+use std::sync::atomic::AtomicUsize;
 use std::time::Instant;
 
 use cartwheel_commands::{
     Answer, Basis, Command, Footing, Interpreter, Job, Kind, Outcome, Reply, ReplyTooLarge, Run,
 };
-use cartwheel_protocol::{self as node, Edit, Found, Read, Refusal, Request, Source, Write};
+use cartwheel_protocol::{
+    self as node, Edit, Found, InTurn, Read, Refusal, Request, Source, Write,
+};
 use cartwheel_ring::Key;
 use cartwheel_runtime::clock;
 use tokio::task::yield_now;
@@ -43,6 +46,16 @@ pub enum Halt {
     TakeApart,
 }
 
+impl Halt {
+    /// For a job of one command.
+    pub fn into_failure(self) -> Failure {
+        match self {
+            Self::Failed(failure) => failure,
+            Self::TakeApart => unreachable!("it is one command"),
+        }
+    }
+}
+
 impl<T: Into<Failure>> From<T> for Halt {
     fn from(failure: T) -> Self {
         Self::Failed(freshness::explain(failure.into()))
@@ -52,13 +65,14 @@ impl<T: Into<Failure>> From<T> for Halt {
 /// One try at a job's read and write.
 #[derive(Clone, Copy)]
 pub struct Attempt<'a> {
-    pub execution: Execution<'a>,
-    pub key: &'a Key,
-    pub job: &'a Job,
-    /// The job runs only if its key still has this.
-    pub guard: Option<&'a Version>,
+    execution: Execution<'a>,
+    key: &'a Key,
+    job: &'a Job,
+    guard: Option<&'a Version>,
     /// Its client has been seen since the read, so the write is made even if it has gone by now.
-    pub is_approved: bool,
+    is_approved: bool,
+    /// Its reads [stay within](Execution::read_within) this, and reserve nothing.
+    shared_room: Option<&'a AtomicUsize>,
 }
 
 impl<'a> Attempt<'a> {
@@ -69,6 +83,20 @@ impl<'a> Attempt<'a> {
             job,
             guard: None,
             is_approved: false,
+            shared_room: None,
+        }
+    }
+
+    /// The job runs only if its key still has that version.
+    pub fn guarded_by(self, guard: Option<&'a Version>) -> Self {
+        Self { guard, ..self }
+    }
+
+    /// For a job that is read beside others, under one permit.
+    pub fn within(self, room: &'a AtomicUsize) -> Self {
+        Self {
+            shared_room: Some(room),
+            ..self
         }
     }
 
@@ -84,7 +112,7 @@ impl<'a> Attempt<'a> {
         outcome.or(Err(Failure::ReadsTooMuch))
     }
 
-    /// Writes what was rehearsed against the key that is `at` this place among those held. It makes no read, which might wait for their memory.
+    /// Writes what was rehearsed against the key that is `at` this place among those held, at its turn. It makes no read, which might wait for their memory.
     /// The caller must have seen the client since those keys were read, once for all of them.
     pub async fn perform(
         mut self,
@@ -95,35 +123,49 @@ impl<'a> Attempt<'a> {
         let (mut found, mut place) = (holds.found[at].clone(), holds.place);
         self.is_approved = true;
         loop {
-            let snapshot = Snapshot {
-                found,
-                permit: None,
-            };
-            found = match self.write(snapshot, outcome, holds.began, place).await? {
+            let written = self.write(found.clone().into(), outcome, holds.began, place);
+            let reworked = match written.await? {
                 Break(ran) => return Ok(ran),
-                Continue(newer) => newer.ok_or(Failure::Overtaken)?.found,
+                Continue(None) => Err(Failure::Overtaken),
+                Continue(Some(newer)) => {
+                    found = newer.found;
+                    place.note_overtaken();
+                    self.rework(&found, place).await
+                }
             };
-            place.note_overtaken();
-            place.is_given_up()?;
-            self.is_approved = self.guard.is_some();
-            outcome = self.rehearse(&found, true).await?;
+            outcome = match reworked {
+                Ok(outcome) => outcome,
+                Err(failure) => {
+                    self.end_turn(place.turn(&found)).await;
+                    return Err(failure.into());
+                }
+            };
         }
     }
 
-    /// Runs a job against an earlier read, which `began` then. What has been written since stays.
-    pub async fn run_on(self, mut found: Found, began: Instant) -> Result<Ran, Halt> {
-        found.basis = None;
-        let Ok(outcome) = self.work_out(&found, SMALL_ROW_BYTES, false).await? else {
-            return Ok(self.too_large());
-        };
-        let snapshot = Snapshot {
-            found,
-            permit: None,
-        };
-        let written = self
-            .write(snapshot, outcome, began, Place::default())
-            .await?;
-        Ok(written.break_value().ok_or(Refusal::Unavailable)?)
+    /// Works the job out again, against a copy that its key's home has sent.
+    async fn rework(self, found: &Found, place: Place) -> Result<Outcome, Failure> {
+        place.is_given_up()?;
+        let outcome = self.rehearse(found, true).await?;
+        // A guard has shown that the copy has nothing new to take.
+        if self.guard.is_none() {
+            let client = self.execution.environment.client;
+            client.ensure_may_write(&found.decoded, &outcome.changes)?;
+        }
+        Ok(outcome)
+    }
+
+    /// Like [`Self::perform`], but out of turn, whatever has been written since. All of that stays.
+    pub async fn force(
+        mut self,
+        holds: &Holds<'_>,
+        at: usize,
+        outcome: Outcome,
+    ) -> Result<Ran, Halt> {
+        let mut found = holds.found[at].clone();
+        (found.basis, self.is_approved) = (None, true);
+        let written = self.write(found.into(), outcome, holds.began, Place::default());
+        Ok(written.await?.break_value().ok_or(Refusal::Unavailable)?)
     }
 
     pub fn check_guard(self, found: &Found) -> Result<(), Failure> {
@@ -165,8 +207,9 @@ impl<'a> Attempt<'a> {
                 }
             };
             if let Err(failure) = self.check_guard(&snapshot.found).and(place.is_given_up()) {
-                // This ends its turn.
-                _ = Box::pin(self.write(snapshot, Outcome::default(), began, place)).await;
+                let turn = place.turn(&snapshot.found);
+                self.end_turn(turn.filter(|_| place.times_overtaken > 0))
+                    .await;
                 return Err(self.halt(failure));
             }
             let max_bytes = 2 * room.unwrap_or(SMALL_ROW_BYTES).max(snapshot.found.bytes());
@@ -248,6 +291,13 @@ impl<'a> Attempt<'a> {
         read
     }
 
+    async fn fetch(self, read: Read, room: Option<usize>) -> Result<Snapshot, Failure> {
+        match self.shared_room {
+            Some(room) => Box::pin(self.execution.read_within(read, room)).await,
+            None => self.execution.read(read, room).await,
+        }
+    }
+
     /// A second read takes any copy, if there is no fit one, or if an owner that is catching up may hold what is to be replaced.
     async fn read(self, room: Option<usize>) -> Result<Snapshot, Halt> {
         let (read, commands) = (self.first_read(), self.job.commands());
@@ -257,7 +307,7 @@ impl<'a> Attempt<'a> {
             or_any_copy: true,
             ..self.first_read()
         };
-        let had_fit_copy = match self.execution.read(read, room).await {
+        let had_fit_copy = match self.fetch(read, room).await {
             // Its time is up, though owners may be only slow. Adds go on, and get no quantities. Other writes wait for them.
             Err(Failure::Refused(Refusal::OnlyDegraded)) if takes_less => {
                 if self.job.kind() != Kind::Add {
@@ -265,9 +315,9 @@ impl<'a> Attempt<'a> {
                         trusts_clocks: false,
                         ..self.first_read()
                     };
-                    return Ok(self.execution.read(patient, room).await?);
+                    return Ok(self.fetch(patient, room).await?);
                 }
-                let mut snapshot = self.execution.read(any_copy(), room).await?;
+                let mut snapshot = self.fetch(any_copy(), room).await?;
                 snapshot.found.voters.clear();
                 return Ok(snapshot);
             }
@@ -281,7 +331,7 @@ impl<'a> Attempt<'a> {
             }
             outcome => return Ok(outcome?),
         };
-        let snapshot = self.execution.read(any_copy(), room).await?;
+        let snapshot = self.fetch(any_copy(), room).await?;
         if had_fit_copy && snapshot.found.source != Source::FitCopy && self.is_several() {
             return Err(Halt::TakeApart);
         }
@@ -307,8 +357,9 @@ impl<'a> Attempt<'a> {
             ..self.first_read()
         };
         Freshness::Required.apply(&mut read);
-        match Box::pin(self.execution.read(read, room)).await {
+        match Box::pin(self.fetch(read, room)).await {
             Ok(snapshot) if is_whole(&snapshot) => Ok(snapshot),
+            Err(too_large @ Failure::ReadsTooMuch) => Err(too_large.into()),
             _ => {
                 client.limits.count(Rejection::ForgottenWrite);
                 Err(Failure::MayLackOwnWrite.into())
@@ -352,6 +403,18 @@ impl<'a> Attempt<'a> {
         }
     }
 
+    /// Frees a key that its home may be holding for this job.
+    async fn end_turn(self, turn: Option<InTurn>) {
+        let Environment { store, client, .. } = self.execution.environment;
+        if turn.is_some() {
+            let pass = Write {
+                turn,
+                ..Write::of(self.key.clone(), Edit::Cart(Vec::new()))
+            };
+            _ = Box::pin(client.call(&store.handle, Request::Write(pass))).await;
+        }
+    }
+
     /// Writes the changes with the context of the row that they were worked out against, whose read `began` then.
     /// If another write has come first, they are to be worked out again: against the row that this gives, or a new read.
     async fn write(
@@ -365,22 +428,15 @@ impl<'a> Attempt<'a> {
             changes,
             answers,
             replaced_versions,
+            ..
         } = outcome;
         let client = self.execution.environment.client;
         let turn = place.turn(&found);
         let mut unsaved = None;
-        if changes.is_empty() && place.times_overtaken > 0 && turn.is_some() {
-            let pass = Write {
-                turn,
-                ..Write::of(self.key.clone(), Edit::Cart(changes))
-            };
-            _ = client
-                .call(
-                    &self.execution.environment.store.handle,
-                    Request::Write(pass),
-                )
+        if changes.is_empty() {
+            self.end_turn(turn.filter(|_| place.times_overtaken > 0))
                 .await;
-        } else if !changes.is_empty() {
+        } else {
             // The commands before the first that takes something away are still to be saved.
             if self.is_several() && client.presence.has_hung_up() {
                 return Err(Halt::TakeApart);

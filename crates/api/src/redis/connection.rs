@@ -10,12 +10,12 @@ use std::mem::MaybeUninit;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::{Buf, BytesMut};
 use futures_util::FutureExt;
+use futures_util::future::OptionFuture;
 use tokio::io::ReadBuf;
-use tokio::time::timeout;
 
 use super::execution::Environment;
 use super::farewell::{Farewell, Stage};
@@ -36,8 +36,6 @@ const KEPT_INPUT_BYTES: usize = 2 << 10;
 const MAX_DEPTH: usize = 1024;
 /// A pipeline draws on the budget so much at a time, and gives back what is left at the end of the round.
 const DRAW_BYTES: usize = 256 << 10;
-/// How long a broken connection waits for a command that has begun to write several keys.
-const LONGEST_FINISH: Duration = Duration::from_secs(20);
 
 pub async fn serve_connection(
     stream: &mut dyn Stream,
@@ -71,13 +69,12 @@ pub async fn serve_connection(
         }
         connection.go_round(cx)
     });
-    if rounds.await.is_err() && environment.writes_several_keys() {
-        // Nobody will read these replies, and the command may need their memory.
-        connection.output = Output::new();
-        environment.give_no_more_turns();
+    _ = rounds.await;
+    if environment.writes_several_keys() {
         client.timer.set(WaitingOn::Node);
-        let finishing = poll_fn(|cx| connection.finish_several_keys(cx));
-        _ = Box::pin(timeout(LONGEST_FINISH, finishing)).await;
+        // Nobody will read the replies, and the command may need their memory.
+        let command = { connection }.pipeline.into_first();
+        OptionFuture::from(command).await;
     }
 }
 
@@ -188,6 +185,8 @@ impl Connection<'_> {
         let is_clients_move = is_mid_request || !sent.all;
         let timer = &self.environment.client.timer;
         timer.set(match () {
+            // A client that is too slow is dropped with its commands, which must not be between two keys.
+            () if self.environment.writes_several_keys() => WaitingOn::Node,
             () if is_clients_move => WaitingOn::Client,
             () if is_quiet => WaitingOn::Nobody,
             () => WaitingOn::Node,
@@ -208,19 +207,6 @@ impl Connection<'_> {
             cx.waker().wake_by_ref();
         }
         Poll::Pending
-    }
-
-    /// Lets the commands that have begun go on as they would after a close, until none is between two keys. A pause drops them all.
-    fn finish_several_keys(&mut self, cx: &mut Context) -> Poll<()> {
-        if self.pauses.was_paused(cx) {
-            (self.environment.client.limits).count(Rejection::ClosedDuringPause);
-            return Poll::Ready(());
-        }
-        self.pipeline.poll_futures(cx);
-        match self.environment.writes_several_keys() {
-            true => Poll::Pending,
-            false => Poll::Ready(()),
-        }
     }
 
     /// Tells the limits what the connection holds beside its permits. A large input buffer is freed once it is empty.

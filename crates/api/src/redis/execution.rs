@@ -1,19 +1,19 @@
 //! What a command that takes several steps may ask of its connection: its turn, memory, and the node's answers.
 
 use std::future::poll_fn;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
 
-use cartwheel_protocol::{self as node, Edit, Found, Read};
+use cartwheel_protocol::{self as node, Edit, Found, Read, Request};
 use cartwheel_ring::Key;
 use cartwheel_runtime::Stopped;
 
 use super::key_order::Turn;
 use super::pipeline::Finished;
 use super::waiters::{Sequence, Waiters};
-use crate::limits::{Client, MemoryPermit, ReplyMemory, read_within_budget};
+use crate::limits::{Client, MemoryPermit, ReplyMemory, read_within_budget, with_room_to_grow};
 use crate::own_writes::{Demands, OwnWrites};
 use crate::store::{self, Failure, Store};
 
@@ -29,7 +29,7 @@ pub struct Environment<'a> {
     writes_several_keys: AtomicBool,
 }
 
-/// While this lives, a connection that breaks [waits for its command](super::connection).
+/// While this lives, a connection that ends [waits for its command](super::connection).
 pub struct WritingSeveralKeys<'a>(&'a AtomicBool);
 
 impl Drop for WritingSeveralKeys<'_> {
@@ -68,7 +68,7 @@ impl<'a> Environment<'a> {
         self.writes_several_keys.load(Relaxed)
     }
 
-    /// Call when a stopping node, or a broken connection, has time only for the commands whose turn has come.
+    /// Call when a stopping node has time only for the commands whose turn has come.
     pub fn give_no_more_turns(&self) {
         self.is_out_of_time.store(true, Relaxed);
     }
@@ -87,8 +87,8 @@ impl<'a> Environment<'a> {
     }
 
     /// Call when a request's turn has come. An add is not refused for text that this connection may have removed.
-    pub fn prepare(&self, request: &mut node::Request) {
-        if let node::Request::Write(write) = request
+    pub fn prepare(&self, request: &mut Request) {
+        if let Request::Write(write) = request
             && write.needs_numbers
             && let Edit::Cart(adds) = &write.edit
         {
@@ -114,6 +114,15 @@ pub struct Execution<'a> {
 pub struct Snapshot {
     pub found: Found,
     pub permit: Option<MemoryPermit>,
+}
+
+impl From<Found> for Snapshot {
+    fn from(found: Found) -> Self {
+        Self {
+            found,
+            permit: None,
+        }
+    }
 }
 
 impl Execution<'_> {
@@ -154,12 +163,30 @@ impl Execution<'_> {
         })
     }
 
+    /// For a caller that has reserved for a row of so many bytes. If that is too few, this fails, and says there how many it needs.
+    pub async fn read_within(&self, read: Read, room: &AtomicUsize) -> Result<Snapshot, Failure> {
+        let Environment {
+            store,
+            client,
+            own_writes,
+            ..
+        } = self.environment;
+        let read = Read {
+            max_bytes: room.load(Relaxed),
+            ..read
+        };
+        let (key, demands) = (read.key.clone(), own_writes.demands_of_read(&read));
+        let mut outcome = client.call(&store.handle, Request::Read(read)).await;
+        own_writes.take_in(&key, demands, &mut outcome);
+        if let Ok(node::Reply::TooLarge { bytes, .. }) = outcome {
+            room.fetch_max(with_room_to_grow(bytes), Relaxed);
+            return Err(Failure::ReadsTooMuch);
+        }
+        store::found(outcome).map(Snapshot::from)
+    }
+
     /// Makes a write, and remembers it.
-    pub async fn save(
-        &self,
-        key: &Key,
-        mut request: node::Request,
-    ) -> Result<node::Reply, Stopped> {
+    pub async fn save(&self, key: &Key, mut request: Request) -> Result<node::Reply, Stopped> {
         let Environment {
             store,
             client,
@@ -168,7 +195,7 @@ impl Execution<'_> {
         } = self.environment;
         self.environment.prepare(&mut request);
         let demands = match &request {
-            node::Request::Write(write) => own_writes.demands_of(write),
+            Request::Write(write) => own_writes.demands_of(write),
             _ => Demands::default(),
         };
         let mut outcome = client.call(&store.handle, request).await;

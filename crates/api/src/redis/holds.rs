@@ -1,22 +1,26 @@
-//! Having the turns of several keys at once, for `RENAME` and for a transaction that watches.
+//! Having the turns of several keys at once, for `RENAME` and for transactions.
 //!
 //! The keys are read together, and then held at their homes in the order of their names, so no two commands wait for each other.
 //! Each is free again once its write has reached its home. A hold lapses like any other, so each write is still judged at its turn.
 //! While a key has no home to take turns at, [`Gates`] order such commands within each node.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use cartwheel_protocol::{Edit, Evidence, Found, InTurn, Read, Reply, Request, Write};
 use cartwheel_ring::Key;
 use cartwheel_runtime::PauseEpoch;
+use futures_util::future::join_all;
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::timeout;
 
+use super::attempt::Attempt;
 use super::execution::{Environment, Execution};
 use super::freshness::{self, Freshness};
 use super::watch::Version;
-use crate::limits::{MemoryPermit, read_together};
+use crate::limits::{MemoryPermit, SMALL_ROW_BYTES, read_together, reserve_together};
 use crate::own_writes::Demands;
 use crate::store::Failure;
 use crate::turns::Place;
@@ -68,9 +72,43 @@ impl<'a> Holds<'a> {
             freshness.apply(&mut read);
             read
         };
-        let mut holds = Self {
+        let mut holds = Self::empty(execution, keys.into_iter().map(read_of).collect());
+        holds.read_anew().await?;
+        Ok(holds)
+    }
+
+    /// The same for jobs that watch nothing. Each makes do with as poor a read as it would alone.
+    pub async fn read_for(
+        execution: Execution<'a>,
+        jobs: Vec<Attempt<'_>>,
+    ) -> Result<Self, Failure> {
+        let mut holds = Self::empty(execution, jobs.iter().map(|it| it.first_read()).collect());
+        let rooms = Vec::from_iter(jobs.iter().map(|_| AtomicUsize::new(SMALL_ROW_BYTES)));
+        loop {
+            let bytes = rooms.iter().map(|it| it.load(Relaxed)).sum();
+            let permit = reserve_together(&execution, bytes).await;
+            let permit = permit.ok_or(Failure::ReadsTooMuch)?;
+            holds.began = Instant::now();
+            let reads = jobs.iter().zip(&rooms);
+            let reads = reads.map(|(job, room)| job.within(room).read_in_order(None));
+            let outcomes = join_all(reads).await.into_iter();
+            match outcomes.map(|it| it.map(|it| it.found)).collect() {
+                Ok(found) => {
+                    (holds.found, holds.permit) = (found, Some(permit));
+                    return Ok(holds);
+                }
+                Err(halt) => match halt.into_failure() {
+                    Failure::ReadsTooMuch => {}
+                    failure => return Err(failure),
+                },
+            }
+        }
+    }
+
+    fn empty(execution: Execution<'a>, reads: Vec<Read>) -> Self {
+        Self {
             execution,
-            reads: keys.into_iter().map(read_of).collect(),
+            reads,
             found: Vec::new(),
             began: Instant::now(),
             place: Place::for_holds(),
@@ -80,9 +118,7 @@ impl<'a> Holds<'a> {
             pauses: execution.environment.store.handle.pause_epoch(),
             lacks_a_home: false,
             gates: Vec::new(),
-        };
-        holds.read_anew().await?;
-        Ok(holds)
+        }
     }
 
     async fn read_anew(&mut self) -> Result<(), Failure> {
@@ -120,6 +156,18 @@ impl<'a> Holds<'a> {
             self.read_anew().await?;
         }
         Ok(())
+    }
+
+    /// The same, but with one try, and no failure. Each write that lacks its hold takes a turn of its own.
+    pub async fn take_if_able(&mut self) {
+        if self.try_to_take().await.is_none() {
+            self.release().await;
+        }
+    }
+
+    /// Whether other commands may be waiting for one of its keys.
+    pub fn has_any(&self) -> bool {
+        !self.held.is_empty() || !self.gates.is_empty()
     }
 
     async fn enter_gates(&mut self) -> Result<(), Failure> {

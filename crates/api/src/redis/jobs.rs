@@ -135,15 +135,11 @@ pub async fn delete(execution: Execution<'_>, key: &Key) -> Result<bool, Failure
 
 /// The reply of a job of one command, once its write is saved.
 pub fn reply_of_one(outcome: Result<Ran, Halt>) -> Result<Vec<u8>, Failure> {
-    match outcome {
-        Ok(Ran {
-            unsaved: Some(failure),
-            ..
-        })
-        | Err(Halt::Failed(failure)) => Err(failure),
-        Ok(ran) if ran.is_renewed_late => Err(Failure::RenewedLate),
-        Ok(mut ran) => ran.answers.swap_remove(0).reply.map_err(failure_of),
-        Err(Halt::TakeApart) => unreachable!("it is one command"),
+    let mut ran = outcome.map_err(Halt::into_failure)?;
+    match ran.unsaved {
+        Some(failure) => Err(failure),
+        None if ran.is_renewed_late => Err(Failure::RenewedLate),
+        None => ran.answers.swap_remove(0).reply.map_err(failure_of),
     }
 }
 

@@ -9,6 +9,7 @@
 //! that wait in the socket cost nothing, where as futures they would take the time of an overloaded node.
 
 use std::collections::VecDeque;
+use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use cartwheel_commands::{Command, Protocol, Reply, Step, View};
@@ -59,8 +60,7 @@ pub struct Pipeline<'a> {
     places: VecDeque<Queued>,
     next_sequence: Sequence,
     burst: Burst,
-    /// A job gives nothing at its end, since it answers its commands through the environment.
-    running: FuturesUnordered<BoxFuture<'a, Option<Finished>>>,
+    running: FuturesUnordered<Running<'a>>,
     /// The jobs that an `HINCRBY` has opened in this round, with nothing to wait for. Most stay that one command.
     unsent: Vec<(Turn, Gathering, Room<'a>)>,
     /// A reply that is partly in the output. No other can be written until it is whole.
@@ -71,6 +71,22 @@ pub struct Pipeline<'a> {
     rooms: Vec<Room<'a>>,
     /// The memory set aside for all of them, apart from their permits.
     pub bytes: usize,
+}
+
+/// A command that is a future, or a job.
+struct Running<'a> {
+    /// `None` for a job.
+    command: Option<Sequence>,
+    /// A job gives nothing at its end, since it answers its commands through the environment.
+    work: BoxFuture<'a, Option<Finished>>,
+}
+
+impl Future for Running<'_> {
+    type Output = Option<Finished>;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Self::Output> {
+        self.work.poll_unpin(cx)
+    }
 }
 
 struct Queued {
@@ -377,11 +393,14 @@ impl<'a> Pipeline<'a> {
     /// `begin` gives the job, once its turn has come.
     fn run_job(&mut self, turn: Turn, begin: impl FnOnce() -> Box<Gathered> + Send + 'a) {
         let environment = self.environment;
-        self.running.push(Box::pin(async move {
-            turn.come().await;
-            jobs::run(environment, *begin()).await;
-            None
-        }));
+        self.running.push(Running {
+            command: None,
+            work: Box::pin(async move {
+                turn.come().await;
+                jobs::run(environment, *begin()).await;
+                None
+            }),
+        });
     }
 
     /// If the node has none, later commands are held back.
@@ -421,7 +440,13 @@ impl<'a> Pipeline<'a> {
         }
     }
 
-    pub fn poll_futures(&mut self, cx: &mut Context) {
+    /// Drops every command but the first, and gives what is left to do of that one, if it is a future.
+    pub fn into_first(self) -> Option<impl Future + use<'a>> {
+        let first = self.places.front()?.sequence;
+        (self.running.into_iter()).find(|it| it.command == Some(first))
+    }
+
+    fn poll_futures(&mut self, cx: &mut Context) {
         while self.has_futures()
             && let Poll::Ready(Some(finished)) = self.running.poll_next_unpin(cx)
         {
@@ -742,7 +767,10 @@ impl<'a> Pipeline<'a> {
                 permit,
             })
         };
-        self.running.push(Box::pin(work.map(finish)));
+        self.running.push(Running {
+            command: Some(sequence),
+            work: Box::pin(work.map(finish)),
+        });
         Place::Running
     }
 }

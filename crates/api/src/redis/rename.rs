@@ -11,7 +11,7 @@ use super::execution::Execution;
 use super::freshness::Freshness;
 use super::holds::Holds;
 use super::jobs::reply_of_one;
-use super::spanning::Spanning;
+use super::spanning::{Spanning, has_lost_its_turn};
 use super::watch::Version;
 use crate::check::Checker;
 use crate::limits::ReplyMemory;
@@ -97,15 +97,13 @@ impl Rename {
         write_unless_changed(Attempt::of(execution, &self.to, &fill), holds, NEW).await?;
 
         let delete = Job::of(Command::of(Step::Delete));
-        let delete = Attempt {
-            is_approved: true,
-            ..Attempt::of(execution, &self.from, &delete)
-        };
+        let delete = Attempt::of(execution, &self.from, &delete);
         let deleted = write_unless_changed(delete, holds, OLD).await;
-        if let Err(Failure::WatchedKeyChanged | Failure::Overtaken) = deleted {
-            // Its hold has lapsed. What has been added since stays, and the copy may have what has been removed.
-            holds.release().await;
-            _ = delete.run_on(holds.found[OLD].clone(), holds.began).await;
+        if deleted.as_ref().is_err_and(has_lost_its_turn) {
+            // What has been added since stays, and the copy may have what has been removed.
+            if let Ok(outcome) = delete.rehearse(&holds.found[OLD], false).await {
+                _ = delete.force(holds, OLD, outcome).await;
+            }
         }
         deleted.and(Ok(Some(true))).or(Err(Failure::PartlyApplied))
     }
@@ -123,9 +121,7 @@ async fn write_unless_changed(
 ) -> Result<(), Failure> {
     let found = &holds.found[at];
     let outcome = attempt.rehearse(found, true).await?;
-    let guarded = Attempt {
-        guard: Some(&Version::of(&found.decoded)),
-        ..attempt
-    };
+    let version = Version::of(&found.decoded);
+    let guarded = attempt.guarded_by(Some(&version));
     reply_of_one(guarded.perform(holds, at, outcome).await).map(drop)
 }

@@ -1,9 +1,11 @@
 //! Commands that join several keys, and transactions that do so or that watch any.
 //!
 //! No write spans two rows. So a transaction is split into one for each key. All are first *rehearsed* against a read, which finds
-//! out nearly every reason to apply none. One that watches any key [holds](super::holds) them all from before that until it has written.
-
-use std::time::Instant;
+//! out nearly every reason to apply none. One that watches any key, or goes by what one has, [holds](super::holds) them all from before
+//! that until it has written.
+//!
+//! Once a key is written, so are the others. One that cannot be written at its turn, because its hold has lapsed or its client has gone,
+//! gets what was rehearsed. That was read in time, so it takes nothing that was added since.
 
 use cartwheel_causal::{Plan, Purpose};
 use cartwheel_commands::{Command, Job, Outcome, Protocol, Reply, Step, View};
@@ -11,7 +13,8 @@ use cartwheel_protocol::{Found, is_expiry_field};
 use cartwheel_ring::Key;
 use futures_util::future::join_all;
 
-use super::attempt::{Attempt, Ran};
+use super::attempt::{Attempt, Halt, Ran};
+use super::errors::is_unconfirmed;
 use super::execution::Execution;
 use super::freshness::Freshness;
 use super::holds::Holds;
@@ -20,7 +23,6 @@ use super::rename::Rename;
 use super::replies;
 use super::watch::{Version, Watched};
 use crate::limits::{MemoryPermit, Pool, ReplyMemory};
-use crate::presence::Stake;
 use crate::store::Failure;
 
 /// The most keys that a transaction may name, and that a connection may watch.
@@ -47,14 +49,10 @@ struct Part {
     key: Key,
     job: Job,
     guard: Option<Version>,
-    /// What its rehearsal came to, if its key is held.
-    outcome: Option<Outcome>,
-    /// Otherwise that rehearsal's read and when it began, if it is small, ended while the client was there, and needs no turn.
-    timely_read: Option<(Found, Instant)>,
-    /// That of its rehearsal's changes, if there were any.
-    stake: Option<Stake>,
-    /// Then no read is too late for it.
-    only_adds_to_its_read: bool,
+    /// What its rehearsal came to.
+    outcome: Outcome,
+    /// It was written, but not as its client was promised: after another write that it should have seen, or without its deadline.
+    is_inexact: bool,
     round: Round,
     reply: Vec<u8>,
 }
@@ -136,25 +134,20 @@ impl Exec {
                 execution.wait_until_first().await;
                 let room = several.iter().filter(|it| it.shows_contents()).count() * MAX_PART_BYTES;
                 *permit = MemoryPermit::reserve(execution.client(), Pool::Transactions, room).await;
-                if self.watched.is_empty() {
-                    rehearse_all(several, execution, None, permit).await?;
-                    let presence = &execution.client().presence;
-                    if !presence.is_certain() || presence.has_dropped_a_write() {
-                        // If any part would be dropped, none is written.
-                        if let Some(stake) = several.iter().filter_map(|it| it.stake).max() {
-                            execution.client().ensure_may_risk(stake)?;
-                        }
-                        let may_take = several.iter_mut().filter(|it| !it.only_adds_to_its_read);
-                        may_take.for_each(|it| it.timely_read = None);
-                    }
-                    apply_all(several, execution, None).await?;
-                } else {
+                let is_watched = !self.watched.is_empty();
+                let mut holds = if is_watched {
                     let keys = Vec::from_iter(several.iter().map(|it| it.key.clone()));
-                    let mut holds = Holds::read(execution, keys, freshness).await?;
-                    let outcome = apply_watched(several, execution, &mut holds, permit).await;
-                    holds.release().await;
-                    outcome?;
-                }
+                    Holds::read(execution, keys, freshness).await?
+                } else {
+                    let jobs = Vec::from_iter(several.iter().map(|it| it.attempt(execution)));
+                    Holds::read_for(execution, jobs).await?
+                };
+                let outcome = match is_watched {
+                    true => apply_watched(several, execution, &mut holds, permit).await,
+                    false => apply_unwatched(several, execution, &mut holds, permit).await,
+                };
+                holds.release().await;
+                outcome?;
             }
         }
 
@@ -206,10 +199,8 @@ impl Exec {
                 key,
                 job,
                 guard: guard.transpose()?.copied(),
-                outcome: None,
-                timely_read: None,
-                stake: None,
-                only_adds_to_its_read: false,
+                outcome: Outcome::default(),
+                is_inexact: false,
                 round: Round::Gains,
                 reply: Vec::new(),
             })
@@ -234,18 +225,11 @@ async fn apply_watched(
             taken => taken?,
         }
     }
-    rehearse_all(parts, execution, Some(holds), permit).await?;
+    rehearse_all(parts, execution, holds, permit).await?;
     holds.renew().await?;
-    let mut only_watched = Vec::new();
-    for (part, found) in parts.iter().zip(&holds.found) {
-        match part.outcome.as_ref().filter(|it| !it.changes.is_empty()) {
-            Some(outcome) => {
-                (execution.environment.client).ensure_may_write(&found.decoded, &outcome.changes)?
-            }
-            None => only_watched.extend(part.guard.map(|guard| (part.at, guard))),
-        }
-    }
-    apply_all(parts, execution, Some(holds)).await?;
+    let unwritten = parts.iter().filter(|it| !it.has_changes());
+    let only_watched = Vec::from_iter(unwritten.filter_map(|it| Some((it.at, it.guard?))));
+    apply_all(parts, execution, holds).await?;
     if only_watched.is_empty() {
         return Ok(());
     }
@@ -256,10 +240,24 @@ async fn apply_watched(
     has_held.then_some(()).ok_or(Failure::PartlyApplied)
 }
 
+async fn apply_unwatched(
+    parts: &mut [Part],
+    execution: Execution<'_>,
+    holds: &mut Holds<'_>,
+    permit: &mut MemoryPermit,
+) -> Result<(), Failure> {
+    // The others are right when merged too, so they hold up nobody.
+    if parts.iter().any(Part::needs_its_turn) {
+        holds.take_if_able().await;
+    }
+    rehearse_all(parts, execution, holds, permit).await?;
+    apply_all(parts, execution, holds).await
+}
+
 async fn rehearse_all(
     parts: &mut [Part],
     execution: Execution<'_>,
-    holds: Option<&Holds<'_>>,
+    holds: &Holds<'_>,
     permit: &mut MemoryPermit,
 ) -> Result<(), Failure> {
     let rehearsals = join_all(parts.iter_mut().map(|it| it.rehearse(execution, holds)));
@@ -271,32 +269,49 @@ async fn rehearse_all(
 async fn apply_all(
     parts: &mut [Part],
     execution: Execution<'_>,
-    holds: Option<&Holds<'_>>,
+    holds: &Holds<'_>,
 ) -> Result<(), Failure> {
-    let mut parts = Vec::from_iter(parts);
-    parts.retain(|it| {
-        it.may_write() && (it.outcome.as_ref()).is_none_or(|it| !it.changes.is_empty())
-    });
+    let mut parts = Vec::from_iter(parts.iter_mut().filter(|it| it.has_changes()));
+    let client = execution.environment.client;
+    // If any part would be dropped, none is written.
+    for part in &parts {
+        client.ensure_may_write(&holds.found[part.at].decoded, &part.outcome.changes)?;
+    }
     parts.sort_by_key(|it| it.round);
     let _writing = execution.environment.write_several_keys();
-    let mut has_written = false;
+    let mut has_begun = false;
     for round in parts.chunk_by_mut(|a, b| a.round == b.round && a.round != Round::Overflows) {
-        let is_all_so_far = !has_written && round.len() == 1;
-        let mut outcomes = join_all(round.iter_mut().map(|it| it.apply(execution, holds))).await;
-        if has_written || outcomes.iter().any(Result::is_ok) {
-            for (part, outcome) in round.iter_mut().zip(&mut outcomes) {
-                if let Err(Failure::Abandoned) = outcome {
-                    *outcome = Box::pin(part.finish_without_client(execution)).await;
-                }
-            }
-        }
+        let is_all = !has_begun && round.len() == 1;
+        let writes = round
+            .iter_mut()
+            .map(|it| it.apply(execution, holds, has_begun));
+        let mut outcomes = join_all(writes).await;
+        has_begun |= (outcomes.iter()).any(|it| it.as_ref().err().is_none_or(is_unconfirmed));
+        let rest = round.iter_mut().zip(&mut outcomes);
+        let rest = rest.filter(|(_, it)| has_begun && it.as_ref().is_err_and(has_lost_its_turn));
+        join_all(
+            Vec::from_iter(rest)
+                .into_iter()
+                .map(|(part, outcome)| async {
+                    *outcome = part.finish(execution, holds).await;
+                }),
+        )
+        .await;
         match outcomes.into_iter().collect() {
-            Ok(()) => has_written = true,
-            Err(failure) if is_all_so_far => return Err(failure),
+            Ok(()) => {}
+            Err(failure) if is_all || !has_begun => return Err(failure),
             Err(_) => return Err(Failure::PartlyApplied),
         }
     }
-    Ok(())
+    match parts.iter().any(|it| it.is_inexact) {
+        true => Err(Failure::PartlyApplied),
+        false => Ok(()),
+    }
+}
+
+/// Whether a write that failed so was not made, and could still be made out of turn.
+pub fn has_lost_its_turn(failure: &Failure) -> bool {
+    !is_unconfirmed(failure) && !matches!(failure, Failure::Refused(it) if it.is_client_error())
 }
 
 impl Part {
@@ -309,75 +324,63 @@ impl Part {
         steps.any(|it| it.shows_contents() && !matches!(it, Step::Show(View::Exists)))
     }
 
+    fn needs_its_turn(&self) -> bool {
+        self.guard.is_some() || self.job.commands()[0].needs_its_turn()
+    }
+
+    fn has_changes(&self) -> bool {
+        !self.outcome.changes.is_empty()
+    }
+
     fn attempt<'a>(&'a self, execution: Execution<'a>) -> Attempt<'a> {
-        Attempt {
-            guard: self.guard.as_ref(),
-            ..Attempt::of(execution, &self.key, &self.job)
-        }
+        Attempt::of(execution, &self.key, &self.job).guarded_by(self.guard.as_ref())
     }
 
     async fn rehearse(
         &mut self,
         execution: Execution<'_>,
-        holds: Option<&Holds<'_>>,
+        holds: &Holds<'_>,
     ) -> Result<(), Failure> {
-        let snapshot;
-        let (mut timely_read, began) = (None, Instant::now());
+        let found = &holds.found[self.at];
         let attempt = self.attempt(execution);
-        let found = match holds {
-            Some(holds) => &holds.found[self.at],
-            None => match attempt.read_in_order(None).await {
-                Ok(read) => {
-                    if read.permit.is_none() && !self.job.commands()[0].needs_its_turn() {
-                        timely_read = Some((read.found.clone(), began));
-                    }
-                    snapshot = read;
-                    &snapshot.found
-                }
-                Err(halt) => return reply_of_one(Err(halt)).map(drop),
-            },
-        };
-        let outcome = attempt.rehearse(found, holds.is_some()).await?;
+        self.outcome = attempt.rehearse(found, holds.has_any()).await?;
         let max_cart_bytes = execution.environment.store.handle.cluster().max_cart_bytes;
-        self.round = Round::of(&outcome, found, max_cart_bytes);
-        let stake = Stake::of(&found.decoded, &outcome.changes);
-        self.only_adds_to_its_read = stake == Stake::OnlyAdds;
-        self.stake = (!outcome.changes.is_empty()).then(|| match self.job.as_adds() {
-            Some((_, None)) => Stake::OnlyAdds,
-            _ => stake,
-        });
+        self.round = Round::of(&self.outcome, found, max_cart_bytes);
         let ran = Ran {
-            answers: outcome.answers.clone(),
+            answers: self.outcome.answers.clone(),
             ..Ran::default()
         };
-        (self.outcome, self.timely_read) = (holds.and(Some(outcome)), timely_read);
         self.keep(reply_of_one(Ok(ran))?)
     }
 
+    /// Writes it at its turn. `is_late` says that it has waited for another key's write.
     async fn apply(
         &mut self,
         execution: Execution<'_>,
-        holds: Option<&Holds<'_>>,
+        holds: &Holds<'_>,
+        is_late: bool,
     ) -> Result<(), Failure> {
-        let ran = match holds.zip(self.outcome.take()) {
-            Some((holds, outcome)) => {
-                self.attempt(execution)
-                    .perform(holds, self.at, outcome)
-                    .await
-            }
-            None => self.attempt(execution).run().await,
-        };
+        // With no home to judge it, nothing would show that the key has been written since the client left.
+        let is_unjudged = is_late && holds.found[self.at].basis.is_none();
+        if is_unjudged && execution.client().presence.has_hung_up() {
+            self.is_inexact |= self.outcome.drop_shorter_deadline();
+        }
+        let attempt = self.attempt(execution);
+        let mut ran = attempt.perform(holds, self.at, self.outcome.clone()).await;
+        if matches!(ran, Err(Halt::Failed(Failure::Overtaken)))
+            && !self.needs_its_turn()
+            && !execution.client().presence.has_hung_up()
+        {
+            ran = attempt.force(holds, self.at, self.outcome.clone()).await;
+        }
         self.keep(reply_of_one(ran)?)
     }
 
-    /// Another key has been written. A new read might find what the shopper has added since the client left, but the rehearsal's cannot have.
-    async fn finish_without_client(&mut self, execution: Execution<'_>) -> Result<(), Failure> {
-        let (found, began) = self.timely_read.take().ok_or(Failure::Abandoned)?;
-        let attempt = Attempt {
-            is_approved: true,
-            ..self.attempt(execution)
-        };
-        let ran = attempt.run_on(found, began).await;
+    /// Writes what was rehearsed, out of turn, since another key has been written.
+    async fn finish(&mut self, execution: Execution<'_>, holds: &Holds<'_>) -> Result<(), Failure> {
+        let mut outcome = std::mem::take(&mut self.outcome);
+        self.is_inexact |= outcome.drop_shorter_deadline() || self.needs_its_turn();
+        let ran = self.attempt(execution).force(holds, self.at, outcome).await;
         self.keep(reply_of_one(ran)?)
     }
 

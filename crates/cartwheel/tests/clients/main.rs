@@ -3,6 +3,7 @@
 mod abandoned;
 mod adding;
 mod bad_input;
+mod between_keys;
 mod bounds;
 mod checkout;
 mod data_tools;

@@ -227,7 +227,7 @@ fn race(
     Ok(())
 }
 
-fn total(cluster: &Cluster, nodes: &[&str], metric: &str) -> Result<f64> {
+pub fn total(cluster: &Cluster, nodes: &[&str], metric: &str) -> Result<f64> {
     nodes
         .iter()
         .map(|it| cluster.client(it).metric(metric, &[]))
@@ -392,12 +392,8 @@ fn a_move_is_not_split_by_a_reset() -> Result<()> {
         }
         SockRef::from(mover.0.get_ref()).set_linger(Some(Duration::ZERO))?;
         drop(mover);
-        cluster.wait_for(&format!("the {tag} move to end"), |cluster| {
-            // A node that its machine has held up drops all commands of closed connections.
-            let reason = ["closed_during_pause"];
-            let dropped =
-                (cluster.client(NODE)).metric("cartwheel_client_rejections_total", &reason)?;
-            ensure!(dropped > 0.0 || reader.say(&format!("EXISTS {{{tag}}}from"))? == ":0");
+        cluster.wait_for(&format!("the {tag} move to end"), |_| {
+            ensure!(reader.say(&format!("EXISTS {{{tag}}}from"))? == ":0");
             Ok(())
         })?;
     }
@@ -478,7 +474,7 @@ fn a_transaction_that_only_adds_is_not_split_by_a_dropped_command_behind_it() ->
 }
 
 /// Six nodes, with the one in the east that owns the tag `t`, and the one there that does not.
-fn home_and_entry() -> Result<(Cluster, [&'static str; 2])> {
+pub fn home_and_entry() -> Result<(Cluster, [&'static str; 2])> {
     let mut cluster = Cluster::start(Spec {
         nodes_per_dc: 2,
         ..Spec::new(BINARY)
@@ -543,65 +539,6 @@ fn a_transaction_whose_holds_lapse_does_not_succeed_beside_its_rival() -> Result
 mod known_issues {
     use super::*;
 
-    /// The first key takes longer to save than the second is held. A try in which the rival comes too late proves nothing.
-    #[test]
-    #[should_panic = "the transaction was split"]
-    fn a_watched_move_applies_whole_although_its_first_write_is_slow() {
-        crate::known_issues::run(|| {
-            let mut cluster = three_nodes()?;
-            cluster.slow_down(&[NODE], Duration::from_millis(400))?;
-            for key in 0..30 {
-                let (mut mover, mut rival) = (redis(&cluster)?, redis(&cluster)?);
-                let [from, to] = ["from", "to"].map(|it| format!("{{t}}{it}{key}"));
-                mover.say(&format!("HINCRBY {from} mug 1"))?;
-                mover.pipeline(&[
-                    &format!("WATCH {from}"),
-                    "MULTI",
-                    &format!("HDEL {from} mug"),
-                    &format!("HSET {to} mug 1"),
-                ])?;
-                let exec = thread::spawn(move || mover.say("EXEC"));
-                let look = format!("CART.GET {to} R 1");
-                while !exec.is_finished() && !rival.say(&look)?.contains("[mug ") {}
-                rival.say(&format!("CART.ADD {from} pen 1 W 1"))?;
-                let answer = exec.join().unwrap()?;
-                let mut has_mug = |key| rival.say(&format!("HEXISTS {key} mug"));
-                let is_in_both = has_mug(&from)? == ":1" && has_mug(&to)? == ":1";
-                assert!(
-                    !is_in_both,
-                    "the transaction was split, and answered {answer}"
-                );
-            }
-            Ok(())
-        });
-    }
-
-    /// Each try pauses the renaming node once the new key shows. One that comes too late for the old key proves nothing.
-    #[test]
-    #[should_panic = "the rename was split"]
-    fn a_rename_whose_node_is_paused_between_its_writes_undoes_no_removal() {
-        crate::known_issues::run(|| {
-            let (mut cluster, [home, entry]) = home_and_entry()?;
-            cluster.slow_down(&[entry], Duration::from_millis(25))?;
-            let mut rival = Redis::connect(cluster.node(home).redis_addr)?;
-            for key in 0..50 {
-                let mut mover = Redis::connect(cluster.node(entry).redis_addr)?;
-                rival.say(&format!("HSET {{t}}old{key} mug 1 pen 1"))?;
-                let rename = format!("RENAME {{t}}old{key} {{t}}new{key}");
-                let rename = thread::spawn(move || mover.say(&rename));
-                let has_the_mug = format!("HEXISTS {{t}}new{key} mug");
-                while !rename.is_finished() && rival.say(&has_the_mug)? != ":1" {}
-                cluster.pause(entry)?;
-                let removed = rival.say(&format!("HDEL {{t}}old{key} mug"))?;
-                cluster.resume(entry)?;
-                let answer = rename.join().unwrap()?;
-                let is_undone = removed == ":1" && rival.say(&has_the_mug)? == ":1";
-                assert!(!is_undone, "the rename was split, and answered {answer}");
-            }
-            Ok(())
-        });
-    }
-
     /// The add must come while the rename reads, which takes a round trip. Any other try proves nothing.
     #[test]
     #[should_panic = "the mug has moved under the old deadline"]
@@ -625,35 +562,6 @@ mod known_issues {
                 assert!(
                     !(is_saved && has_moved && left.is_ok_and(|it| it <= 1000)),
                     "the mug has moved under the old deadline"
-                );
-            }
-            Ok(())
-        });
-    }
-
-    /// A try in which the close comes too late proves nothing.
-    #[test]
-    #[should_panic = "the mug is in both carts"]
-    fn a_move_that_reads_its_line_and_watches_nothing_is_not_split_by_a_close() {
-        crate::known_issues::run(|| {
-            let mut cluster = three_nodes()?;
-            cluster.slow_down(&[NODE], Duration::from_millis(100))?;
-            let mut reader = Redis::connect(cluster.node("west-1").redis_addr)?;
-            for key in 0..30 {
-                let [from, to] = ["from", "to"].map(|it| format!("{{t}}{it}{key}"));
-                reader.say(&format!("HSET {from} mug 1"))?;
-                let mut has_mug =
-                    |key: &str| anyhow::Ok(reader.say(&format!("HEXISTS {key} mug"))? == ":1");
-                let steps = format!("HINCRBY {to} mug 1\r\nHGET {from} mug\r\nHDEL {from} mug");
-                let mut mover = redis(&cluster)?;
-                mover.send(format!("MULTI\r\n{steps}\r\nEXEC\r\n").as_bytes())?;
-                let began = Instant::now();
-                while !has_mug(&to)? && began.elapsed() < Duration::from_secs(10) {}
-                mover.0.get_ref().shutdown(Shutdown::Write)?;
-                while mover.receive().is_ok() {}
-                assert!(
-                    !(has_mug(&to)? && has_mug(&from)?),
-                    "the mug is in both carts"
                 );
             }
             Ok(())
