@@ -1,6 +1,6 @@
 # `RENAME` and watched transactions raced with other commands
 
-*2027-01-09. Status: fixed while commands take turns.*
+*2027-01-09. Status: fixed while commands take turns. What was left is now [finished](finishing-transactions.md).*
 
 ## How it showed
 

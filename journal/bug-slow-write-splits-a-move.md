@@ -1,6 +1,6 @@
 # A slow write can split a watched move
 
-*2027-01-09. Status: open. First seen once in a graceful restart, and repeated with a story on the rig of [the search of features](searching-every-feature.md).*
+*2027-01-09. Status: fixed, by [finishing transactions](finishing-transactions.md). First seen once in a graceful restart, and repeated with a story on the rig of [the search of features](searching-every-feature.md).*
 
 ## How it showed
 
@@ -19,7 +19,7 @@ Each of the 46 answered `-UNCONFIRMED`. Of the 38 that were listed, all took ove
 A key that only loses something is written once the others are saved, so that no line is lost. Its hold lasts 0.45 s. If the first write takes longer, a rival gets the key, and the removal then fails its guard.
 The test shows that with a slow link. The three quicker ones were not traced. A hold does not pass to a new keeper, which would explain them.
 
-## Why it is open
+## Why it was left open at first
 
 To remove the line all the same could lose it. The rival has seen it in both keys, and may have removed it from the other.
 
@@ -27,4 +27,4 @@ To renew the hold during the first write needs a new message. It would only narr
 
 ## Tests
 
-`a_watched_move_applies_whole_although_its_first_write_is_slow` is expected to fail.
+`a_watched_move_applies_whole_although_its_first_write_is_slow` fails without the fix.

@@ -57,7 +57,7 @@ pub enum Failure {
     )]
     RenewedLate,
     #[error(
-        "some of this command's keys may have been written, and others not; read them to find out"
+        "some of this command's keys may have been written and others not, or another write came between them; read them to find out"
     )]
     PartlyApplied,
     #[error("a watched key has changed")]
