@@ -141,6 +141,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Operating the cluster](operating.md): any node gathers the whole cluster's state on demand, and nothing is sent while nobody looks.
 - [Small switches](switches.md): why each that belongs to no larger design is off by default.
 - [Routine work asks about one node's partitions](routine-work.md), and never waits for the whole cluster to settle.
+- [Finishing transactions](finishing-transactions.md): once one key is written the rest are, from reads that were made in time.
 
 ## Testing
 
@@ -292,7 +293,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A retry can shorten a renewal that a checkout has voided](bug-retry-shortens-a-void-renewal.md) (open).
 - [An add can expire with a deadline that a checkout beyond a cut should have dropped](bug-add-expires-after-a-checkout-beyond-a-cut.md) (open).
 - [A closed client's `EXPIRE` can take a later add](bug-closed-expire-takes-a-later-add.md) (open).
-- [An add that overflowed showed until it was taken back](bug-overflow-shows.md) (mostly fixed): its home now holds it back.
+- [An add that overflowed showed until it was taken back](bug-overflow-shows.md) (fixed): its home holds it back, or else it stays and answers nil.
 - [Five bugs that were given tests, and no fix](bugs-left-in-the-doors.md) (open).
 - [A removal behind a slow link lost its `expires_in`](bug-slow-removal-drops-its-lifetime.md) (fixed): a slow read passed for a repeat.
 - [An export held carts that had never existed](bug-export-mixes-two-reads.md) (fixed): it laid one read over another.
@@ -315,7 +316,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [No node gives turns beside a full disk, or in a data center with no partitions](bug-no-node-gives-turns.md) (open): only an owner that can merge gives them.
 - [An add that is removed at once can answer nil](bug-removed-add-answers-nil.md) (open): the read of its line comes too late.
 - [A retry with `expires_in` took the deadline from its cart](bug-retry-drops-a-deadline.md) (fixed): saving it again made it look late.
-- [A slow write can split a watched move](bug-slow-write-splits-a-move.md) (open): the second key is held for less time than the first may take to save.
+- [A slow write can split a watched move](bug-slow-write-splits-a-move.md) (fixed): the second key is held for less time than the first may take to save.
 - [Two shortcuts let a read pass over a holder](bug-reads-pass-over-a-holder.md) (fixed): both are deleted.
 - [A gap in the change log let an old disk vote](bug-gap-in-the-change-log.md) (fixed): a dropped range now takes the batch's own entries.
 - [An owner showed both attempts after fetching from a stand-in](bug-backfill-without-receipts.md) (fixed): no row travels without its receipts.
