@@ -90,6 +90,7 @@ mod tests {
             remains: None,
             spent: None,
             basis: None,
+            unheard: 0,
             attempts: Default::default(),
             moment,
         };

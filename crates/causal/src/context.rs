@@ -46,7 +46,7 @@ impl Context {
         // Lines that a merge has moved are no longer this cart's clients' to end (`moves.rs`).
         let unmoved = row.hidden_by_moves().map(|moved| row.without(&moved));
         let mut context = Self::of_all(unmoved.as_ref().unwrap_or(row));
-        context.row = context.row.with_burials(row.burials.clone());
+        context.row = context.row.with_burials(row.burials.without_causes());
         // A checkout's retry needs its record, whatever is cleared meanwhile.
         match row.last_field() >= Some(TAKINGS_FIELD) {
             true => context.without_fields([TAKINGS_FIELD]),

@@ -235,6 +235,8 @@ pub struct Found {
     pub values: Vec<Bytes>,
     pub next: Option<PageCursor>,
     pub degraded: bool,
+    /// How many members were known to be silent, or to have no disk.
+    pub unheard: usize,
     pub moment: Moment,
     /// The row as it is stored, if it shows no line and the read has hidden anything in it.
     pub remains: Option<Arc<Row>>,

@@ -26,7 +26,7 @@ use super::collections::{self, BinaryField, ScoredMember};
 use super::deadline::write_and_renew;
 use super::extract::{self, CartKey, IDEMPOTENCY_KEY, Query};
 use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
-use super::{Problem, Receipt, Reservation, details, save};
+use super::{Problem, Receipt, Reservation, details, is_zero, save};
 use crate::check::{self, Checker, Wrong};
 use crate::fields;
 use crate::lifetime::now_of;
@@ -89,6 +89,11 @@ pub struct Cart<'a> {
     context: String,
     /// Fewer than R caught-up owners answered, so recent writes may be missing.
     degraded: bool,
+    /// How many members are known to be out of reach, or to have no disk. Absent if none is. With W or more, a degraded write
+    /// may be missing although the read is not degraded.
+    #[schema(required = false)]
+    #[serde(skip_serializing_if = "is_zero")]
+    unheard: usize,
 }
 
 /// A field's bytes: as text if they are UTF-8, and otherwise in base64.
@@ -127,7 +132,10 @@ impl<'a> Cart<'a> {
     }
 
     pub fn without_context(found: &'a Found) -> Self {
-        Self::showing(&found.decoded, now_of(found), found.degraded)
+        Self {
+            unheard: found.unheard,
+            ..Self::showing(&found.decoded, now_of(found), found.degraded)
+        }
     }
 
     /// For a row that no node has read. Its expired lines must be hidden already.
@@ -157,6 +165,7 @@ impl<'a> Cart<'a> {
             expires_at: now.expiry_of(Deadline::of(row)),
             context: String::new(),
             degraded,
+            unheard: 0,
         };
         for line in row.lines() {
             if !fields::is_item(line.field) {

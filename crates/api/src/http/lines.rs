@@ -21,7 +21,7 @@ use utoipa::ToSchema;
 use super::carts::FieldValue;
 use super::extract::{ParentKey, Query};
 use super::parameters::{KeyPath, ReadQuery};
-use super::{Problem, Reservation, details};
+use super::{Problem, Reservation, details, is_zero};
 use crate::check::Wrong;
 use crate::fields;
 use crate::listener::Shared;
@@ -58,6 +58,11 @@ struct Lines<'a> {
     context: String,
     /// Fewer than R caught-up owners answered, so recent writes may be missing.
     degraded: bool,
+    /// How many members are known to be out of reach, or to have no disk. Absent if none is. With W or more, a degraded write
+    /// may be missing although the read is not degraded.
+    #[schema(required = false)]
+    #[serde(skip_serializing_if = "is_zero")]
+    unheard: usize,
 }
 
 /// A field of a cart, or a member of a set or sorted set.
@@ -141,6 +146,7 @@ pub async fn read_lines(
         next,
         context,
         degraded: found.degraded,
+        unheard: found.unheard,
     })
     .into_response())
 }

@@ -212,6 +212,10 @@ impl Receipt {
     }
 }
 
+fn is_zero(count: &usize) -> bool {
+    *count == 0
+}
+
 /// How to report a write's failure.
 fn problem_of(write: &Write) -> fn(Failure) -> Problem {
     match is_safe_to_repeat(write) {

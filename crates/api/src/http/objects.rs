@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 
 use super::extract::{self, IDEMPOTENCY_KEY, ObjectKey, Query};
 use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
-use super::{Problem, Receipt, Reservation, save};
+use super::{Problem, Receipt, Reservation, is_zero, save};
 use crate::check::encode_page;
 use crate::listener::Shared;
 
@@ -26,6 +26,11 @@ pub struct Page {
     context: String,
     /// Fewer than R caught-up owners answered, so recent writes may be missing.
     degraded: bool,
+    /// How many members are known to be out of reach, or to have no disk. Absent if none is. With W or more, a degraded write
+    /// may be missing although the read is not degraded.
+    #[schema(required = false)]
+    #[serde(skip_serializing_if = "is_zero")]
+    unheard: usize,
     /// Pass it as `page` for more versions.
     #[schema(required)]
     next: Option<String>,
@@ -76,6 +81,7 @@ pub async fn read_object(
         versions: versions(&found),
         context: store.context(&key, &found),
         degraded: found.degraded,
+        unheard: found.unheard,
         next: found.next.as_ref().map(encode_page),
     };
     Ok(Json(page))

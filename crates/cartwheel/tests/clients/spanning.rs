@@ -536,35 +536,28 @@ fn a_transaction_whose_holds_lapse_does_not_succeed_beside_its_rival() -> Result
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The add must come while the rename reads, which takes a round trip. Any other try proves nothing.
-    #[test]
-    #[should_panic = "the mug has moved under the old deadline"]
-    fn a_rename_takes_an_add_with_its_expires_in_or_not_at_all() {
-        crate::known_issues::run(|| {
-            let mut cluster = three_nodes()?;
-            cluster.slow_down(&[NODE], Duration::from_millis(100))?;
-            let (mut redis, mut http) = (redis(&cluster)?, cluster.client(NODE));
-            let add = json!({"op": "add", "item": "mug", "quantity": 1});
-            let body = json!({"changes": [add], "expires_in": 90_000});
-            for key in 0..60 {
-                redis.say(&format!("HINCRBY guest{key} pen 1"))?;
-                redis.say(&format!("EXPIRE guest{key} 1000"))?;
-                redis.send(format!("RENAME guest{key} ada{key}\r\n").as_bytes())?;
-                thread::sleep(Duration::from_millis([40, 10, 0][key % 3]));
-                let path = format!("/v1/carts/guest{key}");
-                let is_saved = http.send_json("POST", &path, &[], &body)?.status == 200;
-                redis.receive()?;
-                let has_moved = redis.say(&format!("HEXISTS ada{key} mug"))? == ":1";
-                let left = redis.say(&format!("TTL ada{key}"))?[1..].parse::<u32>();
-                assert!(
-                    !(is_saved && has_moved && left.is_ok_and(|it| it <= 1000)),
-                    "the mug has moved under the old deadline"
-                );
-            }
-            Ok(())
-        });
+/// The add must come while the rename reads, which takes a round trip. Any other try proves nothing.
+#[test]
+fn a_rename_takes_an_add_with_its_expires_in_or_not_at_all() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    cluster.slow_down(&[NODE], Duration::from_millis(100))?;
+    let (mut redis, mut http) = (redis(&cluster)?, cluster.client(NODE));
+    let add = json!({"op": "add", "item": "mug", "quantity": 1});
+    let body = json!({"changes": [add], "expires_in": 90_000});
+    for key in 0..60 {
+        redis.say(&format!("HINCRBY guest{key} pen 1"))?;
+        redis.say(&format!("EXPIRE guest{key} 1000"))?;
+        redis.send(format!("RENAME guest{key} ada{key}\r\n").as_bytes())?;
+        thread::sleep(Duration::from_millis([40, 10, 0][key % 3]));
+        let path = format!("/v1/carts/guest{key}");
+        let is_saved = http.send_json("POST", &path, &[], &body)?.status == 200;
+        redis.receive()?;
+        let has_moved = redis.say(&format!("HEXISTS ada{key} mug"))? == ":1";
+        let left = redis.say(&format!("TTL ada{key}"))?[1..].parse::<u32>();
+        assert!(
+            !(is_saved && has_moved && left.is_ok_and(|it| it <= 1000)),
+            "the mug has moved under the old deadline"
+        );
     }
+    Ok(())
 }

@@ -46,6 +46,7 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
         && local.turn().is_everywhere(&read.key, &row))
     .then(|| decoded.spent().into());
 
+    let is_plain = is_plain && decoded.lacks_a_cause().is_none();
     (is_plain && has_tokens(&decoded) && !expiry::is_involved(&decoded)).then(|| Found {
         row,
         decoded,
@@ -58,6 +59,7 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
         remains: None,
         spent,
         basis: None,
+        unheard: 0,
         attempts: Default::default(),
         moment: Moment::default(),
         records: Default::default(),

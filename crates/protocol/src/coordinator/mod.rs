@@ -3,6 +3,7 @@
 
 mod basis;
 mod busy_keys;
+mod causes;
 mod convoy;
 mod expiring;
 mod hold;
@@ -14,6 +15,7 @@ mod renewing;
 mod repairs;
 mod size_check;
 mod stamping;
+mod unheard;
 mod write;
 mod writers;
 
@@ -27,6 +29,7 @@ use self::looking::Looks;
 use self::readers::{Asker, ReadConvoys, Readers};
 use self::recount::Recounts;
 use self::size_check::SizeChecks;
+use self::unheard::Unheard;
 use self::writers::{WriteConvoys, Writer};
 use self::{repairs::ReadRepairs, write::Writing};
 use crate::local::Local;
@@ -87,6 +90,7 @@ struct Desk {
     expiries: Expiries,
     recounts: Recounts,
     looks: Looks,
+    unheard: Unheard,
     /// The edits that have been overtaken during the present event.
     overtaken: Vec<Readers>,
     wake: Wake,
@@ -168,7 +172,8 @@ impl Coordinator {
     pub fn start(&mut self, local: &mut Local, ticket: Ticket, request: Request, came: Time) {
         let desk = &mut self.desk;
         match request {
-            Request::Read(read) if let Some(found) = leased_read::answer(local, &read) => {
+            Request::Read(read) if let Some(mut found) = leased_read::answer(local, &read) => {
+                found.unheard = desk.unheard.count(local);
                 local.counters.reads += 1;
                 local.counters.leased_reads += 1;
                 return local.reply(ticket, Reply::Found(found));
@@ -306,6 +311,9 @@ impl Coordinator {
 
     /// Looks at every request, if some peer's standing has changed or some request's time has come.
     pub fn review(&mut self, local: &mut Local, has_changed: bool) {
+        if has_changed {
+            self.desk.unheard = Unheard::default();
+        }
         if self.desk.wake.is_due(local.now, has_changed) {
             self.desk.wake.rest(self.under_way.len());
             (self.under_way)

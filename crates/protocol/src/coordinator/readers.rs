@@ -2,7 +2,7 @@
 
 use std::mem::take;
 
-use cartwheel_causal::{PageCursor, Row};
+use cartwheel_causal::{PageCursor, Row, Timestamp};
 use cartwheel_ring::{Key, NodeId};
 use smallvec::SmallVec;
 
@@ -11,7 +11,7 @@ use super::convoy::{Convoy, Convoys};
 use super::expiring::Expiries;
 use super::size_check::SizeChecks;
 use super::write::compare_rings;
-use super::{Desk, Progress, Unwanted, support};
+use super::{Desk, Progress, Unwanted, causes, support};
 use crate::expiry::{self, Verdict};
 use crate::idempotency::IdempotencyId;
 use crate::local::Local;
@@ -37,6 +37,8 @@ pub(super) struct Question {
     evidence: Evidence,
     /// Empty but in a second attempt: see [`Readers::ask_instead`].
     known_dead: Row,
+    /// The same: an earlier attempt has [excused](causes) the requests from before this.
+    excused: Option<Timestamp>,
 }
 
 impl Question {
@@ -183,6 +185,7 @@ impl Readers {
             page,
             evidence,
             known_dead: Row::default(),
+            excused: None,
         };
         convoys.join(
             local.now,
@@ -264,6 +267,7 @@ impl Readers {
             size_checks: checks,
             expiries,
             wake,
+            unheard,
             ..
         } = desk;
         if let Some(bytes) = self.reading.too_large {
@@ -307,7 +311,18 @@ impl Readers {
         }
         let (owners, began) = self.reading.subject();
         let support = support(local, owners, began);
-        self.reading.needs_causes = self.reading.lacks_a_cause() && may_hide_a_write(local, began);
+        let lacked =
+            (self.reading.lacks_a_cause()).filter(|it| Some(*it) > self.convoy.route.excused);
+        self.reading.cause = lacked.and_then(|since| causes::judge(local, owners, began, since));
+        if lacked.is_some() && self.reading.cause.is_none() {
+            self.arrive(local, convoys);
+            let question = Question {
+                excused: lacked,
+                ..self.convoy.route.clone()
+            };
+            self.ask_instead(local, convoys, question);
+            return Progress::Done;
+        }
         let Some(mut outcome) = self.reading.advance(&mut local.turn(), support, wake) else {
             return Progress::UnderWay;
         };
@@ -338,6 +353,7 @@ impl Readers {
             outcome = Err(Refusal::Unavailable);
         }
         if let Ok(found) = &mut outcome {
+            found.unheard = unheard.count(local);
             found.attempts = self.reading.attempts_in(&found.decoded);
         }
         if let Ok(found) = &mut outcome
@@ -454,18 +470,4 @@ pub(super) fn answer_all(
             outcome => reader.answer(local, checks, question, outcome),
         }
     }
-}
-
-/// Whether W members may be out of reach of a read that `began` then. A large cluster cannot afford to ask them.
-fn may_hide_a_write(local: &mut Local, began: Time) -> bool {
-    let mut in_doubt = 0;
-    for &node in local.view.present().iter().filter(|it| **it != local.me) {
-        if local.peers.is_large() {
-            in_doubt += usize::from(!local.is_reachable(node) || local.peers.is_absent(node));
-        } else if !local.peers.was_heard_lately(node, began) {
-            local.peers.probe(node);
-            in_doubt += 1;
-        }
-    }
-    in_doubt >= local.settings.w
 }

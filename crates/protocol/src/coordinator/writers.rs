@@ -65,8 +65,10 @@ pub(super) struct Writer {
     may_follow_a_merge: bool,
     /// When it began, if it is to save that only should it turn out degraded.
     date: Option<Timestamp>,
-    /// Its client may have brought its context from beyond a cut, so its replicas may lack the removals that it builds on.
+    /// Its client may have brought its context from beyond a cut, so its replicas may lack the requests that it builds on.
     may_outrun_its_cause: bool,
+    /// What tells them so. Level 12 has none, and says only which removals it builds on.
+    causes: Option<Box<Row>>,
     /// The dots that it has yet to get.
     needs: SmallVec<[Need; 1]>,
     allocation: Allocation,
@@ -161,6 +163,9 @@ impl Writer {
         writer.date = date;
         writer.may_outrun_its_cause = may_be_outdated
             && (writer.context.iter()).any(|it| idempotency::is_degraded(&it.records));
+        if writer.may_outrun_its_cause && local.settings.level >= Level::V13 {
+            writer.causes = Some(writer.causes_at(local.time().time).into());
+        }
         writer.expect_its_cause();
         writer.takes_turn = takes_turn;
         writer.may_follow_a_merge = may_be_outdated && !writer.plan.clears();
@@ -235,6 +240,7 @@ impl Writer {
             context,
             may_follow_a_merge: false,
             may_outrun_its_cause: false,
+            causes: None,
             date: None,
             needs,
             allocation: Allocation {
@@ -266,8 +272,20 @@ impl Writer {
         }
     }
 
+    /// An add builds on nothing, and a clear carries the end of all that it saw.
+    fn causes_at(&self, time: Timestamp) -> Row {
+        let plan = &self.plan;
+        let replaces =
+            plan.removals().next().is_some() || plan.fields().any(|it| plan.assigned(it).is_some());
+        let context = self.context.as_ref().filter(|_| replaces);
+        context.map_or_else(Row::default, |it| {
+            it.without_fields(cartwheel_expiry::records::FIELDS)
+                .expecting(time)
+        })
+    }
+
     fn expect_its_cause(&mut self) {
-        if self.may_outrun_its_cause {
+        if self.may_outrun_its_cause && self.causes.is_none() {
             self.delta = std::mem::take(&mut self.delta).expecting();
         }
     }
@@ -656,11 +674,12 @@ pub(super) fn fields_to_report(writers: &[Writer]) -> SmallVec<[Field; 1]> {
 /// Merges the deltas of writers who all have their dots.
 pub(super) fn pack(key: &Key, writers: &[Writer]) -> Delta {
     let flags = (writers.iter()).filter_map(|it| it.stamping.early_flags.as_deref());
+    let causes = writers.iter().filter_map(|it| it.causes.as_deref());
     let delta = Row::merge_all(
         &mut writers
             .iter()
             .map(Writer::whole_delta)
-            .chain(flags.cloned())
+            .chain(flags.chain(causes).cloned())
             .collect::<SmallVec<[_; 1]>>(),
     );
 

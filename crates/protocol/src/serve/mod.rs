@@ -41,7 +41,7 @@ pub(crate) use self::keepers::{Handover, Keepers, Unanswered};
 pub(crate) use self::listing::Listing;
 pub(crate) use self::peers::{Duty, Holder, Life, Peers, Standing, Waiter};
 pub(crate) use self::poll::{Outlook, Poll};
-pub(crate) use self::read::{Reading, Repair, quorum};
+pub(crate) use self::read::{Cause, Reading, Repair, quorum};
 use self::replica::Replica;
 pub(crate) use self::turn::Turn;
 pub(crate) use self::wake::Wake;

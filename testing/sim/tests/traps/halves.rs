@@ -1,5 +1,7 @@
 //! An edit spreads no removal but in the lines that it replaces, so it takes no half of another's request anywhere.
 
+mod causes;
+
 use cartwheel_checker::{Change, OperationId, Read, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, remove, seconds, set};
@@ -293,7 +295,7 @@ fn an_edit_whose_cause_is_lost_for_good_degrades_no_read() {
     cluster.crash(C);
     cluster.wipe(C);
     cluster.save(A, &key, set(seen, "pen", 7));
-    assert!(cluster.stored(A, &key).lacks_a_cause());
+    assert!(cluster.stored(A, &key).lacks_a_cause().is_some());
     assert_eq!(cluster.shows(B, &key), "1 mug, 7 pen");
 }
 

@@ -120,6 +120,7 @@ struct Peer {
     called: Option<Life>,
     /// How often it has been. Only the answer to the last call counts.
     calls: u16,
+    last_called: Time,
     follows: Follows,
     /// The scope of this node that it has said it does not read.
     excused_from: Option<Id>,

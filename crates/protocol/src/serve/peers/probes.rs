@@ -97,11 +97,6 @@ impl Peers {
         self.channel.is_in_crowd(node) && self.link(node) != Standing::Prompt
     }
 
-    /// Whether it has been heard since the last probe before `time` could have gone.
-    pub fn was_heard_lately(&self, node: NodeId, time: Time) -> bool {
-        (self.records.get(&node)).is_some_and(|it| it.heard + PROBE_PAUSE >= time)
-    }
-
     /// Makes the peer show whether it answers. The channel goes on probing one that does not.
     pub fn probe(&mut self, node: NodeId) {
         let (now, me) = (self.now, self.me);

@@ -90,6 +90,15 @@ impl Peers {
         self.unheard.is_empty() && !self.is_list_growing()
     }
 
+    /// Whether it has answered a call that was made `since` then. If none is under way, it is called.
+    pub fn has_said_what_it_holds(&mut self, node: NodeId, since: Time) -> bool {
+        let peer = self.record(node);
+        if peer.called.is_none() && peer.last_called < since {
+            self.call(node);
+        }
+        self.record(node).called.is_none()
+    }
+
     /// Whether this node has met a member that may have voted before it was heard of, since this was last asked.
     pub fn take_oversight(&mut self) -> bool {
         std::mem::take(&mut self.has_overlooked_a_voter)
@@ -155,7 +164,9 @@ impl Peers {
     }
 
     pub(super) fn call(&mut self, node: NodeId) {
+        let now = self.now;
         let peer = self.record(node);
+        peer.last_called = now;
         (peer.called, peer.calls) = (Some(peer.life), peer.calls.wrapping_add(1));
         let round = peer.calls;
         if peer.follows != Follows::Yes {

@@ -92,8 +92,16 @@ pub(crate) struct Reading {
     pub repair: Option<Box<Repair>>,
     /// It has ended once, and is only to take in a later copy. The writes in that are on their way to the other owners.
     is_resumed: bool,
-    /// So many members are out of reach that a [cause](Self::lacks_a_cause) may be saved on them. Otherwise it never was.
-    pub needs_causes: bool,
+    /// If it [lacks one](Self::lacks_a_cause) that may have been saved.
+    pub cause: Option<Cause>,
+}
+
+/// A request that an edit built on, and that a read of that edit has yet to find.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Cause {
+    Awaited,
+    /// The read is to ask the owners, and then has nothing to wait for.
+    OutOfReach,
 }
 
 impl Reading {
@@ -137,7 +145,7 @@ impl Reading {
             sought,
             attempts: Vec::new(),
             is_resumed: false,
-            needs_causes: false,
+            cause: None,
         };
         // Any node has a clock, though it may have no copy.
         if reading.read.evidence != Evidence::None {
@@ -511,14 +519,14 @@ impl Reading {
         self.poll.has_heard_a_caretaker()
     }
 
-    /// Whether it has found an edit, and not a removal that this built on.
-    pub fn lacks_a_cause(&self) -> bool {
-        self.merged.as_ref().is_some_and(|it| it.lacks_a_cause())
+    /// [`Row::lacks_a_cause`], for what it has found.
+    pub fn lacks_a_cause(&self) -> Option<Timestamp> {
+        self.merged.as_ref()?.lacks_a_cause()
     }
 
     /// An edit counts as a token of its cause.
     fn has_tokens(&self) -> bool {
-        self.has_its_clients_tokens() && !(self.needs_causes && self.lacks_a_cause())
+        self.has_its_clients_tokens() && self.cause.is_none()
     }
 
     fn has_its_clients_tokens(&self) -> bool {
@@ -546,8 +554,7 @@ impl Reading {
             has_copy: self.has_copy(),
             awaits_holders: self.poll.awaits_holders(turn.peers),
             has_tokens: self.has_tokens(),
-            lacks_only_a_distant_cause: self.needs_causes
-                && turn.peers.is_large()
+            lacks_only_a_distant_cause: self.cause == Some(Cause::OutOfReach)
                 && self.has_its_clients_tokens(),
             wants_witness: self.wants_clock(turn),
             ..Tally::default()

@@ -47,7 +47,7 @@ pub(crate) struct Tally {
     pub has_copy: bool,
     /// The copies include every write whose token the client sent.
     pub has_tokens: bool,
-    /// It lacks only an edit's cause, in a large cluster. That asks no absent member, so there is nothing to wait for.
+    /// It lacks only an edit's cause, which is out of reach if it is on no owner.
     pub lacks_only_a_distant_cause: bool,
     /// A holder of degraded writes has yet to be heard, or an owner in its place.
     pub awaits_holders: bool,

@@ -1,0 +1,96 @@
+//! What the writers of a row's edits had seen, and the row has not. It then lacks a request that one of those edits built on.
+//!
+//! A row keeps each dot only until it has caught up with it. So an edit adds nothing to a copy that has all that its context had.
+//!
+//! ```text
+//! causes = since (length dots)(length dots)        those that were seen, and those seen dead; each is a row of dead dots
+//! ```
+
+use super::{put_dots, take_dots};
+use crate::dots::Dots;
+use crate::encoding::{Malformed, put, take};
+use crate::row::Stage;
+use crate::{Context, Row, Timestamp};
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+pub(super) struct Causes {
+    /// When the latest of those edits began. All their causes had begun by then.
+    since: Timestamp,
+    to_come: Dots,
+    to_end: Dots,
+}
+
+impl Causes {
+    fn unless_empty(self) -> Option<Box<Self>> {
+        (!self.to_come.is_empty() || !self.to_end.is_empty()).then(|| self.into())
+    }
+
+    pub fn merge(one: &Option<Box<Self>>, other: &Option<Box<Self>>) -> Option<Box<Self>> {
+        let (Some(one), Some(other)) = (one, other) else {
+            return one.clone().or_else(|| other.clone());
+        };
+        Some(Box::new(Self {
+            since: one.since.max(other.since),
+            to_come: one.to_come.or(&other.to_come),
+            to_end: one.to_end.or(&other.to_end),
+        }))
+    }
+
+    /// What is left of them in a row.
+    pub fn beside(&self, row: &Row) -> Option<Box<Self>> {
+        let [seen, ended] = [Stage::Live, Stage::Superseded].map(|it| row.dots_from(it));
+        let left = Self {
+            since: self.since,
+            to_come: self.to_come.without(&row.with_twins(&seen)),
+            to_end: self.to_end.without(&ended),
+        };
+        left.unless_empty()
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        put(out, self.since.0);
+        put_dots(out, &self.to_come);
+        put_dots(out, &self.to_end);
+    }
+
+    pub fn decode(bytes: &mut &[u8]) -> Result<Box<Self>, Malformed> {
+        let causes = Self {
+            since: Timestamp(take(bytes)?),
+            to_come: take_dots(bytes)?,
+            to_end: take_dots(bytes)?,
+        };
+        causes.unless_empty().ok_or(Malformed)
+    }
+}
+
+impl Context {
+    /// What an edit that began at this `time` saves beside its delta, if its replicas may lack some of these dots.
+    pub fn expecting(&self, time: Timestamp) -> Row {
+        let dots = self.dots();
+        let to_end = dots.dots_from(Stage::Dead);
+        let causes = Causes {
+            since: time,
+            to_come: dots.dots_from(Stage::Live).without(&to_end),
+            to_end,
+        };
+        let mut row = Row::default();
+        row.burials.causes = causes.unless_empty();
+        row
+    }
+}
+
+impl Row {
+    /// If it lacks a dot that the writer of one of its edits had seen, or has a line that this had seen removed: a time by which
+    /// that request had begun. It is 0 for an edit of disk format 7, which has none.
+    pub fn lacks_a_cause(&self) -> Option<Timestamp> {
+        let shows_any = |dots: &Dots| {
+            let lines = self.hiding_moves();
+            let expected = lines.without(&lines.without(&Self::of_dead(dots)));
+            expected.key_type().is_some()
+        };
+        let dated = (self.burials.causes.as_deref())
+            .filter(|it| !it.to_come.is_empty() || shows_any(&self.with_twins(&it.to_end)));
+        let undated = || self.burials.expected().filter(|it| shows_any(it));
+        (dated.map(|it| it.since)).or_else(|| undated().map(|_| Timestamp(0)))
+    }
+}

@@ -1,0 +1,21 @@
+//! How many members a read cannot have heard from. A degraded write may lie on any W of them.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::local::Local;
+use crate::time::millis;
+
+/// Counting takes a step for each member, so reads share a count for this long, unless some peer's standing changes.
+const COUNT_LIFE: Duration = millis(100);
+
+#[derive(Default)]
+pub(super) struct Unheard(Option<(usize, Time)>);
+
+impl Unheard {
+    pub fn count(&mut self, local: &Local) -> usize {
+        self.0.take_if(|(_, at)| local.now - *at >= COUNT_LIFE);
+        let count = || (local.absentees().len(), local.now);
+        self.0.get_or_insert_with(count).0
+    }
+}
