@@ -61,6 +61,8 @@ pub struct Attempt {
     pub is_degraded: bool,
     /// And this while it has time to claim anew for what the guest has added meanwhile.
     pub takes_latecomers: bool,
+    /// And this if every node knows of all that [`Terms::sending`] sends. Otherwise its graft is [fitted](Terms::fit).
+    pub sends_every_line: bool,
     pub terms: Terms,
     /// The dots that its client knows to have ended, which a read may yet show.
     pub known_ended: Row,
@@ -165,6 +167,7 @@ impl Attempt {
             is_in_doubt: false,
             is_degraded: false,
             takes_latecomers: false,
+            sends_every_line: false,
             terms: Terms::default(),
             known_ended: Row::default(),
         }

@@ -218,14 +218,16 @@ impl Row {
         })
     }
 
-    /// The time, the first dot and the name of each line's oldest write. The time is 0 if it is not known.
+    /// The time, the first dot and the name of each line's oldest write. The time is 0 if it is not known. The writes of one merge
+    /// have one time, and of those the ones with names come first, since their twins have other dots.
     pub fn oldest_writes(&self) -> BTreeMap<&[u8], (Timestamp, Dot, Option<NonZeroU64>)> {
         let mut oldest = BTreeMap::new();
         for (field, span, stamp) in self.live_stamps() {
             let Stamp { made, name, .. } = stamp.unwrap_or_default();
             let write = (made, span.first(), name);
             let known = oldest.entry(field).or_insert(write);
-            *known = write.min(*known);
+            let order = |(made, dot, name): &(_, _, Option<_>)| (*made, Reverse(*name), *dot);
+            *known = std::cmp::min_by_key(write, *known, order);
         }
         oldest
     }

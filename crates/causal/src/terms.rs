@@ -3,8 +3,11 @@
 //! The guest's row keeps its books as if every line that is moved were [grafted](Row::graft) whole. The terms only leave a part of that
 //! graft unsent.
 
+mod sending;
+
 use std::collections::BTreeSet;
 
+pub use self::sending::Carts;
 use crate::bundles::Bundle;
 use crate::dots::Dots;
 use crate::encoding::put;
@@ -67,12 +70,12 @@ impl Terms {
         u32::from_le_bytes([a, b, c, d]).max(1)
     }
 
-    /// Whether the graft must be [fitted](Self::fit).
+    /// Whether the merge needs a read of the shopper's cart.
     pub fn depend_on_the_shopper(&self) -> bool {
         self.takes_larger || !self.plain.is_empty()
     }
 
-    /// What to save of a graft, given both carts as they were read. An earlier attempt may have saved some of it in the shopper's.
+    /// What to save of a graft below level 13, given both carts as they were read. An earlier attempt may have saved some of it in the shopper's.
     pub fn fit(&self, graft: &Row, guest: &Row, shopper: &Row) -> Row {
         let own = shopper.before(graft);
         let (mut unsent, mut instead) = (Vec::new(), Vec::new());
@@ -83,32 +86,17 @@ impl Terms {
             match (line.value(), own.line(line.field).as_ref().map(Line::value)) {
                 (_, Some(_)) if is_plain => unsent.extend(details().live_spans()),
                 (Value::Number(units), None) if is_plain => {
-                    // A lane has too few dots for a card's number, or a time in microseconds.
-                    let original = guest.line(line.field);
-                    let number = match original.as_ref().map(Line::value) {
-                        Some(Value::Number(number)) => number,
-                        _ => units,
-                    };
-                    let times = original.iter().flat_map(|it| &it.assignments);
-                    let time = times.map(|it| it.timestamp).max().unwrap_or_default();
+                    let (number, time) = copied(guest.line(line.field), units);
                     instead.push(copy(line.field, number, time, &part));
                     // Another merge may be bringing the line as a quantity.
                     instead.push(Row::killing(part.live_spans()).superseded_in(line.field));
                 }
                 (Value::Number(guests), Some(Value::Number(own))) if self.takes_larger => {
-                    let units = part.live_runs().filter(|it| it.0.kind == Kind::Units);
-                    let lacking = guests.saturating_sub(own).max(0).unsigned_abs();
                     // Details that come with no unit would outlast the line's removal.
-                    if lacking == 0 {
+                    if guests <= own {
                         unsent.extend(details().live_spans());
                     }
-                    let units = Dots::from_iter(units.map(|it| it.1)).lowest(lacking);
-                    // What the shopper is below zero can be more than the guest's units pay.
-                    let debt = (lacking - units.count()).min(Span::LIMIT);
-                    let paying =
-                        (debt > 0).then(|| dots_for("cartwheel max", &part, 0, None, debt));
-                    let spans = units.spans().chain(paying);
-                    instead.extend(spans.map(|span| Row::live(line.field, span)));
+                    instead.push(raising(line.field, &part, guests, own));
                 }
                 _ => continue,
             }
@@ -117,6 +105,30 @@ impl Terms {
         instead.push(graft.without(&Row::killing(unsent)));
         Row::merge_all(&mut instead)
     }
+}
+
+/// The units that raise the shopper's `own` quantity to the guest's, whose graft is `part`.
+fn raising(field: &[u8], part: &Row, guests: i64, own: i64) -> Row {
+    let units = part.live_runs().filter(|it| it.0.kind == Kind::Units);
+    let lacking = guests.saturating_sub(own).max(0).unsigned_abs();
+    let units = Dots::from_iter(units.map(|it| it.1)).lowest(lacking);
+    // What the shopper is below zero can be more than the guest's units pay.
+    let debt = (lacking - units.count()).min(Span::LIMIT);
+    let paying = (debt > 0).then(|| dots_for("cartwheel max", part, 0, None, debt));
+    let spans = units.spans().chain(paying);
+    Row::merge_all(&mut Vec::from_iter(spans.map(|it| Row::live(field, it))))
+}
+
+/// The number and the time of a copy of a line whose graft has so many `units`. A lane has too few dots for a card's number, or a
+/// time in microseconds.
+fn copied(original: Option<Line>, units: i64) -> (i64, Timestamp) {
+    let number = match original.as_ref().map(Line::value) {
+        Some(Value::Number(number)) => number,
+        _ => units,
+    };
+    let times = original.iter().flat_map(|it| &it.assignments);
+    let time = times.map(|it| it.timestamp).max();
+    (number, time.unwrap_or_default())
 }
 
 /// Assigns a number in place of the units in `part`.

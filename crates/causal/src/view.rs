@@ -15,7 +15,7 @@ use crate::{Lane, Row, Span};
 /// The ranks from this one on are those of tickets that `max` has given.
 const FIRST_RANK_OF_MERGES: u64 = 1 << 63;
 
-/// Whether a rank is that of a merge's view. No lowering changes such a view.
+/// Whether a rank is that of a [merge's view](View::of_a_merge). No lowering changes such a view.
 pub(crate) fn is_of_a_merge(rank: u64) -> bool {
     rank >= FIRST_RANK_OF_MERGES
 }
@@ -28,6 +28,19 @@ pub(crate) struct View {
 }
 
 impl View {
+    /// The view of a merge that has read tickets of these `ranks` in the line.
+    ///
+    /// Two sides of a split may merge two guests in opposite orders, so that each guest's tickets see the other's units. They would
+    /// then take them all. So a merge ranks below each merge that it has read, and the copy of a ticket that is kept can take only
+    /// from merges that rank above it. Of two that have read as much, the narrower view is kept.
+    pub fn of_a_merge(seen: Dots, ranks: impl Iterator<Item = u64>) -> Self {
+        let after = |rank: u64| (!rank >> 32) + 1;
+        let turn = ranks.filter(|it| is_of_a_merge(*it)).map(after).max();
+        let lateness = turn.unwrap_or(0) << 32 | seen.count().min(u32::MAX.into());
+        let rank = (!lateness).max(FIRST_RANK_OF_MERGES);
+        Self { rank, seen }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let mut out = Vec::with_capacity(16 + 12 * self.seen.spans().len());
         out.extend(self.rank.to_be_bytes());

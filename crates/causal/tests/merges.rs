@@ -6,7 +6,7 @@ mod cart;
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use cartwheel_causal::{Attempt, Change, Receiver, Row, Span, Step, Value};
+use cartwheel_causal::{Attempt, Carts, Change, Receiver, Row, Span, Step, Value};
 
 use self::cart::{Cart, add, remove, set};
 
@@ -53,6 +53,7 @@ struct World {
     /// The lines that the guest first wrote after an attempt had been answered.
     late: Vec<Vec<u8>>,
     is_answered: bool,
+    is_below_level_13: bool,
 }
 
 impl World {
@@ -72,10 +73,12 @@ impl World {
 
     fn begin(&mut self, shopper: usize, key: Option<&'static [u8]>) -> usize {
         let random = (self.logins.len() as u64 + 1) << 40;
+        let mut attempt = Attempt::new(&[shopper as u8], GUEST, key, random);
+        attempt.sends_every_line = !self.is_below_level_13;
         self.logins.push(Login {
             shopper,
             key,
-            attempt: Attempt::new(&[shopper as u8], GUEST, key, random),
+            attempt,
             next: Next::Read,
         });
         self.logins.len() - 1
@@ -90,7 +93,18 @@ impl World {
                 .next_into(&read(shopper), guest, &Row::default())
             {
                 Step::Claim(claim) => Next::Claim(claim),
-                Step::Move { graft, clearing } => {
+                Step::Move {
+                    mut graft,
+                    clearing,
+                } => {
+                    let carts = Carts {
+                        source: GUEST,
+                        guest,
+                        shopper,
+                    };
+                    if login.attempt.sends_every_line {
+                        graft = login.attempt.terms.sending(&graft, carts);
+                    }
                     Next::Graft(graft, clearing, !self.edits.is_empty())
                 }
                 Step::Yield => Next::Withdraw,
@@ -271,9 +285,10 @@ fn twins_count_once_whichever_of_them_an_attempt_has_read() {
         .merge(&twins[1])
         .merge(&Row::aliasing(&[&spans[0], &spans[1]]));
     for twin in twins {
-        for steps in 0..=4 {
+        for (steps, is_below_level_13) in (0..=4).flat_map(|it| [(it, false), (it, true)]) {
             let mut world = World {
                 guest: twin.clone(),
+                is_below_level_13,
                 ..World::default()
             };
             let first = world.begin(ADA, None);
@@ -282,6 +297,28 @@ fn twins_count_once_whichever_of_them_an_attempt_has_read() {
             world.begin(ADA, None);
             world.explore(|before, after| assert_eq!(after.moved("mug"), 2, "{before:#?}"));
         }
+    }
+}
+
+/// The first attempt brought the later twin, or was made below level 13 and ended that.
+#[test]
+fn an_alias_takes_no_line_that_a_stopped_merge_has_left_in_neither_twin() {
+    let twins = [1, 2].map(|actor| Cart::default().write(actor, &Row::default(), &[add("mug", 2)]));
+    let [one, other] = (twins.each_ref()).map(|it| Vec::<Span>::from_iter(it.live_spans()));
+    let both = (twins[0].merge(&twins[1])).merge(&Row::aliasing(&[&one, &other]));
+    for (guest, is_removed) in [(&twins[0], true), (&twins[1], true), (&both, false)] {
+        let mut world = World {
+            guest: guest.clone(),
+            is_below_level_13: !is_removed,
+            ..World::default()
+        };
+        world.merge_halfway(ADA);
+        if is_removed {
+            world.shoppers[ADA] = world.shoppers[ADA].seen();
+        }
+        (world.guest, world.is_below_level_13) = (world.guest.merge(&both), false);
+        world.merge(ADA, Some(b"again"));
+        assert!(world.moved("mug") >= 2, "{world:#?}");
     }
 }
 

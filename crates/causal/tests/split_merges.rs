@@ -6,8 +6,8 @@ mod cart;
 use std::collections::BTreeSet;
 
 use cartwheel_causal::{
-    Allocation, Attempt, Change, Context, Plan, Receiver, Row, Span, Step, Terms, Timestamp, Value,
-    details_of,
+    Allocation, Attempt, Carts, Change, Context, Plan, Receiver, Row, Span, Step, Terms, Timestamp,
+    Value, details_of,
 };
 use proptest::prelude::*;
 
@@ -23,6 +23,8 @@ const BOB: usize = 1;
 struct Side {
     guest: Row,
     shoppers: [Row; 2],
+    /// The receipts that grafts have carried to each shopper: which write took which dots there.
+    carried: [BTreeSet<(usize, Vec<Span>)>; 2],
 }
 
 #[derive(Debug, Default)]
@@ -35,9 +37,22 @@ struct World {
     large_side: Option<usize>,
     /// Each merge gets the tokens of all the guest's writes.
     passes_tokens: bool,
+    /// The dots of both attempts at each write that has an idempotency key.
+    retried: Vec<[Span; 2]>,
+    is_below_level_13: bool,
 }
 
 impl Side {
+    /// As a store does.
+    fn pair_twins(&mut self) {
+        for (cart, carried) in self.shoppers.iter_mut().zip(&self.carried) {
+            for twins in Vec::from_iter(carried).chunk_by(|a, b| a.0 == b.0) {
+                let twins = Vec::from_iter(twins.iter().map(|it| &it.1[..]));
+                *cart = cart.merge(&Row::aliasing(&twins));
+            }
+        }
+    }
+
     fn shown(&self) -> Row {
         self.guest.clone()
     }
@@ -77,6 +92,7 @@ impl World {
     fn write_twice(&mut self, sides: [usize; 2], change: Change) -> Row {
         let deltas = sides.map(|side| self.write(side, std::slice::from_ref(&change)));
         let [one, other] = deltas.map(|delta| Vec::<Span>::from_iter(delta.live_spans()));
+        self.retried.push([one[0], other[0]]);
         Row::aliasing(&[&one, &other])
     }
 
@@ -98,6 +114,7 @@ impl World {
         self.logins += 1;
         let mut attempt = Attempt::new(&[shopper as u8], b"guest", None, self.logins << 40);
         (attempt.is_degraded, attempt.terms) = (self.large_side != Some(side), terms);
+        attempt.sends_every_line = !self.is_below_level_13;
         if self.passes_tokens {
             attempt.known_ended = self.unmerged.nameless().ended();
         }
@@ -106,9 +123,25 @@ impl World {
             match attempt.next_into(cart, &side.guest, &Row::default()) {
                 Step::Claim(claim) => side.store(&claim),
                 Step::Yield => panic!("no other attempt is under way"),
-                Step::Move { graft, clearing } => {
+                Step::Move { graft, clearing } if self.is_below_level_13 => {
                     let graft = attempt.terms.fit(&graft, &side.guest, &cart.shown);
                     side.shoppers[shopper] = side.shoppers[shopper].merge(&graft);
+                    return side.store(&clearing);
+                }
+                Step::Move { graft, clearing } => {
+                    let carts = Carts {
+                        source: b"guest",
+                        guest: &side.guest,
+                        shopper: &cart.shown,
+                    };
+                    let graft = attempt.terms.sending(&graft, carts);
+                    for (write, attempts) in self.retried.iter().enumerate() {
+                        let images = attempts.map(|it| carts.images_in(&graft, it));
+                        let images = images.into_iter().filter(|it| !it.is_empty());
+                        side.carried[shopper].extend(images.map(|it| (write, it)));
+                    }
+                    side.shoppers[shopper] = side.shoppers[shopper].merge(&graft);
+                    side.pair_twins();
                     return side.store(&clearing);
                 }
             }
@@ -121,6 +154,10 @@ impl World {
         for (own, other) in to.shoppers.iter_mut().zip(&from.shoppers) {
             *own = own.merge(other);
         }
+        for (own, other) in to.carried.iter_mut().zip(from.carried) {
+            own.extend(other);
+        }
+        to.pair_twins();
     }
 
     fn heal(&mut self) {
@@ -163,7 +200,6 @@ struct Ledger {
     writes: Vec<Written>,
     sides: [Heard; SIDES],
     logins: Vec<Login>,
-    retried: Writes,
 }
 
 impl Ledger {
@@ -214,19 +250,17 @@ impl Ledger {
         writes.iter().map(|it| self.writes[*it].quantity.into())
     }
 
-    /// The least and the most that a shopper's logins bring. They differ only if two logins had equal sets, or a retried add:
-    /// it takes receipts to pair those twins in her cart, and these rows have none.
+    /// The least and the most that a shopper's logins bring. They differ only if two logins had equal sets.
     fn brought(&self, item: usize, shopper: usize) -> [u64; 2] {
-        let (mut adds, mut sets, mut twice) = <(Writes, Writes, Writes)>::default();
+        let (mut adds, mut sets) = <(Writes, Writes)>::default();
         for login in self.logins.iter().filter(|it| it.shopper == shopper) {
             let [its_adds, its_sets] = self.counting(&login.moved, item);
-            twice.extend(&(&its_adds & &adds) & &self.retried);
             adds.extend(its_adds);
             sets.extend(its_sets);
         }
         let sum = |writes| self.quantities(writes).sum::<u64>();
         let unequal: u64 = BTreeSet::from_iter(self.quantities(&sets)).iter().sum();
-        [unequal, sum(&sets) + sum(&twice)].map(|it| it + sum(&adds))
+        [unequal, sum(&sets)].map(|it| it + sum(&adds))
     }
 }
 
@@ -291,7 +325,6 @@ fn play(history: &[(usize, Act)], passes_tokens: bool) -> (World, Ledger) {
             Act::RetriedAdd { item, quantity } => {
                 let sides = [side, (side + 1) % SIDES];
                 twins.push(world.write_twice(sides, add(ITEMS[item], quantity)));
-                ledger.retried.insert(ledger.writes.len());
                 ledger.write(&sides, item, quantity, false);
             }
             Act::Set { item, quantity } => {
@@ -760,8 +793,9 @@ fn a_degraded_merge_with_max_follows_a_removal_only_with_the_token() {
     }
 }
 
-/// A degraded merge with `max` raises the shopper's two mugs, and leaves the guest its own.
+/// A degraded merge with `max` raises the shopper's two mugs. Below level 13 it leaves the guest its own.
 fn raise_two_mugs(world: &mut World) {
+    world.is_below_level_13 = true;
     let before = mugs(&world.sides[0].shown());
     merge_with_max(world, 0, 2, true);
     assert_eq!(mugs(&world.sides[0].shown()), before);
@@ -797,6 +831,7 @@ fn a_new_quantity_for_a_line_that_stayed_is_the_shoppers_after_the_next_merge() 
     let mut world = World::with_guest(&[add("mug", 3), add("pen", 1)]);
     raise_two_mugs(&mut world);
     world.write(0, &[set("mug", 5)]);
+    world.is_below_level_13 = false;
     merge_with_max(&mut world, 0, 2, false);
     assert_eq!(quantities(&mut world)[0], 5);
 }
@@ -870,6 +905,65 @@ fn a_line_that_was_saved_for_later_and_moved_back_counts_once_for_each_side_that
     }
 }
 
+#[test]
+fn a_line_that_was_bought_on_the_large_side_does_not_come_back_as_its_twin() {
+    for (side, is_bought) in [0, 1].into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut world = World {
+            large_side: Some(side),
+            ..World::default()
+        };
+        let twins = world.write_twice([0, 1], add("mug", 1));
+        [0, 1].into_iter().for_each(|side| world.merge(side, ADA));
+        if is_bought {
+            let ada = &mut world.sides[side].shoppers[ADA];
+            *ada = ada.seen();
+        }
+        world.heal();
+        world.sides[0].store(&twins);
+        let found = quantities(&mut world)[0];
+        assert_eq!(found, u64::from(!is_bought), "the add counts twice");
+    }
+}
+
+/// Every owner of the shopper's cart has answered the merge.
+#[test]
+fn max_does_not_rely_on_a_line_whose_removal_only_fallbacks_have() {
+    let mut world = World::with_guest(&[add("mug", 3)]);
+    let (mut cart, mut terms) = (Receiver::default(), Terms::default());
+    cart.shown = Cart::default().write(9, &Row::default(), &[add("mug", 5)]);
+    (world.sides[1].shoppers[ADA], terms.takes_larger) = (cart.shown.seen(), true);
+    world.merge_on(0, ADA, terms, &cart);
+    let end = world.in_the_end();
+    let found = mugs(&end.guest).or(mugs(&end.shoppers[ADA]));
+    assert_eq!(found, Some(3), "the mugs are in neither cart");
+}
+
+#[test]
+fn a_retried_add_counts_once_though_both_sides_merge_it_and_tidy_up() {
+    let mut world = World::default();
+    let twins = world.write_twice([0, 1], add("mug", 1));
+    for side in [0, 1] {
+        let seen = world.sides[side].shown();
+        world.merge(side, ADA);
+        world.write_having_seen(side, &seen, &[Change::Clear]);
+    }
+    world.heal();
+    world.sides[0].store(&twins);
+    let found = mugs(&world.in_the_end().shoppers[ADA]);
+    assert_eq!(found, Some(1), "the add counts twice");
+}
+
+#[test]
+fn a_resent_set_counts_once_though_its_twin_is_merged_after_the_heal() {
+    let mut world = World::default();
+    world.write_twice([0, 1], set("mug", 5));
+    world.merge(0, ADA);
+    world.heal();
+    world.merge(0, ADA);
+    let found = mugs(&world.in_the_end().shoppers[ADA]);
+    assert_eq!(found, Some(5), "the sets add up");
+}
+
 mod known_issues {
     use super::*;
 
@@ -881,72 +975,9 @@ mod known_issues {
     }
 
     #[test]
-    #[should_panic = "the add counts twice"]
-    fn a_line_that_was_bought_on_the_large_side_does_not_come_back_as_its_twin() {
-        for (side, is_bought) in [0, 1].into_iter().flat_map(|it| [(it, true), (it, false)]) {
-            let mut world = World {
-                large_side: Some(side),
-                ..World::default()
-            };
-            let twins = world.write_twice([0, 1], add("mug", 1));
-            [0, 1].into_iter().for_each(|side| world.merge(side, ADA));
-            if is_bought {
-                let ada = &mut world.sides[side].shoppers[ADA];
-                *ada = ada.seen();
-            }
-            world.heal();
-            world.sides[0].store(&twins);
-            let found = quantities(&mut world)[0];
-            assert_eq!(found, u64::from(!is_bought), "the add counts twice");
-        }
-    }
-
-    /// Every owner of the shopper's cart has answered the merge.
-    #[test]
-    #[should_panic = "the mugs are in neither cart"]
-    fn max_does_not_rely_on_a_line_whose_removal_only_fallbacks_have() {
-        let mut world = World::with_guest(&[add("mug", 3)]);
-        let (mut cart, mut terms) = (Receiver::default(), Terms::default());
-        cart.shown = Cart::default().write(9, &Row::default(), &[add("mug", 5)]);
-        (world.sides[1].shoppers[ADA], terms.takes_larger) = (cart.shown.seen(), true);
-        world.merge_on(0, ADA, terms, &cart);
-        let end = world.in_the_end();
-        let found = mugs(&end.guest).or(mugs(&end.shoppers[ADA]));
-        assert_eq!(found, Some(3), "the mugs are in neither cart");
-    }
-
-    #[test]
     #[should_panic = "a removed line came back"]
     fn a_merge_follows_the_removal_of_the_guests_only_line() {
         let [found, _] = remove_the_only_line_and_log_in();
         assert_eq!(found, 0, "a removed line came back");
-    }
-
-    #[test]
-    #[should_panic = "the add counts twice"]
-    fn a_retried_add_counts_once_though_both_sides_merge_it_and_tidy_up() {
-        let mut world = World::default();
-        let twins = world.write_twice([0, 1], add("mug", 1));
-        for side in [0, 1] {
-            let seen = world.sides[side].shown();
-            world.merge(side, ADA);
-            world.write_having_seen(side, &seen, &[Change::Clear]);
-        }
-        world.heal();
-        world.sides[0].store(&twins);
-        let found = mugs(&world.in_the_end().shoppers[ADA]);
-        assert_eq!(found, Some(1), "the add counts twice");
-    }
-
-    #[test]
-    #[should_panic = "the sets add up"]
-    fn a_resent_set_counts_once_though_its_twin_is_merged_after_the_heal() {
-        let mut world = World::default();
-        world.write_twice([0, 1], set("mug", 5));
-        world.merge(0, ADA);
-        world.heal();
-        world.merge(0, ADA);
-        let found = mugs(&world.in_the_end().shoppers[ADA]);
-        assert_eq!(found, Some(5), "the sets add up");
     }
 }

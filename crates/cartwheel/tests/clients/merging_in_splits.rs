@@ -229,34 +229,22 @@ fn removing_a_line_with_a_context_from_before_the_merge_leaves_it_to_the_shopper
     Ok(())
 }
 
-/// The small side may have checked the shopper's mugs out.
+/// The small side checks the shopper's mugs out.
 #[test]
-fn max_on_the_large_side_leaves_the_guest_its_line_once_the_cut_is_noticed() -> Result<()> {
+fn max_on_the_large_side_brings_the_guests_line_in_the_place_of_one_that_has_gone() -> Result<()> {
     let mut cluster = six_nodes()?;
+    cluster.client(NODE).add("ada?w=3", "mug", 5)?.json()?;
     let mut redis = redis(&cluster)?;
-    redis.say("HSET ada mug 5")?;
-    cluster.cut_off(&cluster.names_in("west"))?;
-    cluster.wait_for("a login to leave the mugs", |_| {
-        redis.say("HSET guest mug 3")?;
-        let reply = redis.say("CART.MERGE ada guest MAX")?;
-        ensure!(reply.starts_with("[:1 ") && redis.say("HGET guest mug")? == "3");
-        // Nothing else degrades a merge on this side.
-        ensure!(redis.say("CART.MERGE bob guest")?.starts_with("[:0 "));
-        redis.call("CART.GET ada STRICT")?;
-        Ok(())
-    })
-}
-
-#[test]
-fn max_on_the_large_side_leaves_the_guest_its_line_as_a_cut_begins() -> Result<()> {
-    let mut cluster = six_nodes()?;
-    let mut redis = redis(&cluster)?;
-    redis.call("HSET ada mug 5")?;
     redis.call("HSET guest mug 3 hat 1")?;
+    let context = cluster.client(NODE).cart("ada")?.json()?["context"].take();
     cluster.cut_off(&cluster.names_in("west"))?;
     redis.call("CART.MERGE ada guest MAX")?;
-    assert_eq!(redis.say("HGETALL guest")?, "[mug 3]");
-    Ok(())
+    assert_eq!(redis.say("HGETALL guest")?, "[]");
+    assert_eq!(redis.say("HGETALL ada")?, "[hat 1 mug 5]");
+    let mut west = cluster.client("west-1");
+    (west.change("ada", &context, json!({"op": "clear"}))?).json()?;
+    cluster.heal()?;
+    wait_for_items(&mut cluster, "ada", json!({"hat": 1, "mug": 3}))
 }
 
 /// One owner of every cart is stopped.
@@ -268,71 +256,35 @@ fn without_the_west() -> Result<Cluster> {
 }
 
 #[test]
-fn a_merge_that_leaves_a_line_with_the_guest_says_that_it_is_degraded() -> Result<()> {
+fn a_strict_merge_on_any_terms_moves_its_lines_with_an_owner_down() -> Result<()> {
     let cluster = without_the_west()?;
     let mut redis = redis(&cluster)?;
     let cases = [
-        ("MAX", 1, "[mug 2]"),
-        ("PLAIN 1 mug", 1, "[mug 2]"),
-        ("PLAIN 1 pen", 0, "[]"),
-        ("ITEMS 1 pen MAX", 0, "[mug 2]"),
+        ("MAX", "[mug 3 pen 1]", "[]"),
+        ("PLAIN 1 mug", "[mug 3 pen 1]", "[]"),
+        ("PLAIN 1 pen", "[mug 5 pen 1]", "[]"),
+        ("ITEMS 1 pen MAX", "[mug 3 pen 1]", "[mug 2]"),
     ];
-    for (case, (terms, degraded, left)) in cases.into_iter().enumerate() {
+    for (case, (terms, merged, left)) in cases.into_iter().enumerate() {
         redis.call(&format!("HSET ada{case} mug 3"))?;
         redis.call(&format!("HSET guest{case} mug 2 pen 1"))?;
-        let reply = redis.say(&format!("CART.MERGE ada{case} guest{case} {terms}"))?;
+        let reply = redis.say(&format!("CART.MERGE ada{case} guest{case} STRICT {terms}"))?;
+        assert_has(reply, "[:0 ");
+        assert_eq!(redis.say(&format!("HGETALL ada{case}"))?, merged, "{terms}");
         assert_eq!(redis.say(&format!("HGETALL guest{case}"))?, left, "{terms}");
-        assert_has(reply, &format!("[:{degraded} "));
     }
     Ok(())
 }
 
-/// Gives the cluster after a login that has left the mugs with the guest.
-fn after_a_login() -> Result<Cluster> {
+#[test]
+fn the_next_login_brings_back_nothing_that_was_merged_with_an_owner_down() -> Result<()> {
     let cluster = without_the_west()?;
     let mut redis = redis(&cluster)?;
     redis.call("HSET ada mug 3")?;
     redis.call("HSET guest mug 2")?;
     redis.call("CART.MERGE ada guest ID first MAX")?;
-    Ok(cluster)
-}
-
-#[test]
-fn a_strict_merge_leaves_no_line_with_the_guest() -> Result<()> {
-    let cluster = after_a_login()?;
-    let mut redis = redis(&cluster)?;
-    redis.call("HSET other mug 2 pen 1")?;
-    assert_has(redis.say("CART.MERGE ada other STRICT MAX")?, "UNAVAILABLE");
-    assert_eq!(redis.say("HGETALL ada")?, "[mug 3]");
-    // Its claim is gone.
-    redis.call("CART.MERGE bob other STRICT MAX")?;
-    assert_eq!(redis.say("HGETALL bob")?, "[mug 2 pen 1]");
+    assert_eq!(redis.say("DEL ada")?, ":1");
+    redis.call("CART.MERGE ada guest ID next MAX")?;
+    assert_eq!(redis.say("HGETALL ada")?, "[]", "bought mugs are back");
     Ok(())
-}
-
-#[test]
-fn the_retry_of_a_merge_that_left_a_line_says_that_it_is_degraded() -> Result<()> {
-    let cluster = after_a_login()?;
-    let mut redis = redis(&cluster)?;
-    let retry = "CART.MERGE ada guest ID first MAX";
-    assert_has(redis.say(retry)?, "[:1 ");
-    assert_eq!(redis.say("HDEL guest mug")?, ":1");
-    assert_has(redis.say(retry)?, "[:0 ");
-    Ok(())
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic = "bought mugs are back"]
-    fn the_next_login_brings_back_nothing_that_was_merged_with_an_owner_down() {
-        let cluster = after_a_login().unwrap();
-        let mut redis = redis(&cluster).unwrap();
-        assert_eq!(redis.say("DEL ada").unwrap(), ":1");
-        let next = "CART.MERGE ada guest ID next MAX";
-        redis.call(next).unwrap();
-        let cart = redis.say("HGETALL ada").unwrap();
-        assert_ne!(cart, "[mug 2]", "bought mugs are back");
-    }
 }

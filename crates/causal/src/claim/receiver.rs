@@ -6,7 +6,7 @@ use super::{Attempt, Entry, Step, claims_in};
 use crate::graft::{derived_actor, images_among};
 use crate::labels::{Kind, Label};
 use crate::moves::{among, meet};
-use crate::{Row, Span, details_of, is_item};
+use crate::{Carts, Row, Span, details_of, is_item};
 
 /// What a read has shown of the receiving cart.
 #[derive(Debug, Clone, Default)]
@@ -19,6 +19,14 @@ pub struct Receiver {
 }
 
 impl Receiver {
+    /// As it would be with the aliases that a graft brings, which end the twins of what it has removed.
+    fn knowing_twins_in(&self, graft: &Row) -> Self {
+        Self {
+            shown: self.shown.merge(&graft.before(graft)),
+            ..self.clone()
+        }
+    }
+
     /// Whether it has had some of the dots that are `sent` for one of the guest's lines, and would show none of those.
     ///
     /// Those that it has moved on count as delivered. But they may have come back, and a lowering may have taken them in their new
@@ -54,7 +62,16 @@ impl Attempt {
     /// The items whose graft would bring nothing, since the cart has removed those very dots, or lowered them away.
     fn spurned<'a>(&self, cart: &Receiver, lines: &'a Row, ours: &[&Entry]) -> Vec<&'a [u8]> {
         let whole = lines.graft(&self.guest);
-        let sent = self.terms.fit(&whole, lines, &cart.shown);
+        let carts = Carts {
+            source: &self.guest,
+            guest: lines,
+            shopper: &cart.shown,
+        };
+        let sent = match self.sends_every_line {
+            true => self.terms.lines_and_tickets(&whole, carts).0,
+            false => self.terms.fit(&whole, lines, &cart.shown),
+        };
+        let cart = &cart.knowing_twins_in(&sent);
         let known = among(&sent, &cart.shown);
         if !known.has_contents() {
             return Vec::new();
@@ -96,7 +113,7 @@ impl Attempt {
     }
 
     pub(super) fn doubtful<'a>(&self, cart: &Receiver, lines: &'a Row) -> Vec<&'a [u8]> {
-        if !self.terms.depend_on_the_shopper() {
+        if self.sends_every_line || !self.terms.depend_on_the_shopper() {
             return Vec::new();
         }
         let mut doubtful = cart.shown.before(&lines.graft(&self.guest));

@@ -146,6 +146,7 @@ impl Merge {
             random,
         );
         attempt.terms = self.terms.clone();
+        attempt.sends_every_line = door.level() >= Level::V13;
         attempt.known_ended = self.after.ended();
         let planned = match self.claim(door, holds, &mut attempt).await {
             Ok(planned) => planned,
@@ -209,7 +210,7 @@ impl Merge {
         for reads in 0..MOST_READS {
             attempt.takes_latecomers = reads < READS_FOR_LATECOMERS;
             let began = door.timestamp();
-            let carts = self.read(door, holds, attempt.has_claimed()).await?;
+            let carts = self.read(door, holds, attempt).await?;
             let guest = &*carts.guest.decoded;
             let first_lines = first_lines.get_or_insert_with(|| expiry::dots_of_lines(guest));
             // The writes are built on that read. Once the graft is made, the clearing must follow.
@@ -244,6 +245,7 @@ impl Merge {
                     mut clearing,
                 } => {
                     let mut whole = None;
+                    let unread = Row::default();
                     if self.terms.depend_on_the_shopper() && graft.has_contents() {
                         let shopper = carts
                             .shopper
@@ -252,7 +254,17 @@ impl Merge {
                         let shopper = shopper.ok_or(Inexact::ShopperUnread)?;
                         door.ensure_seen_in(&to_cart, &shopper.decoded)?;
                         attempt.is_degraded |= shopper.degraded;
-                        graft = self.terms.fit(whole.insert(graft), guest, &shopper.decoded);
+                        if !attempt.sends_every_line {
+                            graft = self.terms.fit(whole.insert(graft), guest, &shopper.decoded);
+                        }
+                    }
+                    if attempt.sends_every_line {
+                        let carts = cartwheel_causal::Carts {
+                            source: self.guest.as_bytes(),
+                            guest,
+                            shopper: carts.shopper.as_ref().map_or(&unread, |it| &it.decoded),
+                        };
+                        graft = self.terms.sending(&graft, carts);
                     }
                     if let Some(shopper) = &carts.shopper {
                         let limit = door.max_cart_bytes();
@@ -334,8 +346,9 @@ impl Merge {
         &self,
         door: &D,
         holds: &mut Holds,
-        with_shopper: bool,
+        attempt: &Attempt,
     ) -> Result<Carts<D::Permit>, D::Failure> {
+        let with_shopper = attempt.has_claimed();
         let (mut both_bytes, mut max_bytes) = (None, D::SMALL_ROW_BYTES);
         let mut lacks_an_owner = false;
         loop {
@@ -362,7 +375,8 @@ impl Merge {
                 });
             }
             // Only an owner's answer shows that no cut has just begun.
-            let asks_all = self.terms.depend_on_the_shopper() && !lacks_an_owner;
+            let counts_on_her = self.terms.depend_on_the_shopper() && !attempt.sends_every_line;
+            let asks_all = counts_on_her && !lacks_an_owner;
             let read = Read {
                 r: asks_all.then(|| door.replicas()),
                 or_any_copy: !self.terms.depend_on_the_shopper(),

@@ -1,4 +1,4 @@
-//! What a merge's terms leave unsent because the shopper has it. It is sent after all if the graft has outlived her cart.
+//! What a merge's terms leave unsent, below level 13, because the shopper has it. It is sent after all if the graft has outlived her cart.
 //!
 //! A graft that is saved after her deadline begins her next cart, whatever the merge has read. Only a later read can tell whether it has.
 

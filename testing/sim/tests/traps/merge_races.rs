@@ -474,6 +474,23 @@ fn an_add_beside_a_login_does_not_expire_although_the_merges_node_fails() {
     add_beside_a_login_whose_node_fails(false);
 }
 
+#[test]
+fn merges_on_other_terms_move_a_line_once() {
+    for step in 0..STEPS {
+        let (mut cluster, [_, b, _]) = guest_with_mugs(Level::NEWEST);
+        let [entry, other] = neighbours(&cluster, b);
+        let [mut first, mut second] = [(); 2].map(|()| login(Terms::default()));
+        first.terms.plain.insert(b"mug"[..].into());
+        (second.terms.takes_larger, second.strict) = (true, false);
+        run_beside(&mut cluster, entry, &first, step, |it| it.kill(entry));
+        let far = Vec::from_iter(cluster.hosts().filter(|it| cluster.dc(*it) == 2));
+        cluster.isolate(&far);
+        run(&mut cluster, other, &second).unwrap();
+        let mugs: u64 = units(&mut cluster, b"mug").iter().sum();
+        assert!(mugs <= 4, "the mugs are in both carts");
+    }
+}
+
 mod known_issues {
     use super::*;
 
@@ -481,24 +498,6 @@ mod known_issues {
     #[should_panic = "the pen has expired"]
     fn an_add_beside_a_login_whose_node_fails_does_not_expire_with_a_renewal() {
         add_beside_a_login_whose_node_fails(true);
-    }
-
-    #[test]
-    #[should_panic = "the mugs are in both carts"]
-    fn merges_on_other_terms_move_a_line_once() {
-        for step in 0..STEPS {
-            let (mut cluster, [_, b, _]) = guest_with_mugs(Level::NEWEST);
-            let [entry, other] = neighbours(&cluster, b);
-            let [mut first, mut second] = [(); 2].map(|()| login(Terms::default()));
-            first.terms.plain.insert(b"mug"[..].into());
-            (second.terms.takes_larger, second.strict) = (true, false);
-            run_beside(&mut cluster, entry, &first, step, |it| it.kill(entry));
-            let far = Vec::from_iter(cluster.hosts().filter(|it| cluster.dc(*it) == 2));
-            cluster.isolate(&far);
-            run(&mut cluster, other, &second).unwrap();
-            let mugs: u64 = units(&mut cluster, b"mug").iter().sum();
-            assert!(mugs <= 4, "the mugs are in both carts");
-        }
     }
 
     #[test]
