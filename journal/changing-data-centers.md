@@ -63,3 +63,13 @@ It has one change at a time, and no holders, joins or lost disks. Stories cover 
 - **`can-stop` let the only owner go** while a second data center was filled, because a spare voted and R was 1. A spare makes no quorum alone, so 4 strict reads in 12 then failed. It now asks for two voters, or the only owner.
 - The runbook said that a retiring data center's dead nodes hold nothing up. They count as one, so from four, with one more node down, the order waits. That is right: the two could make a quorum.
 - With disks put back in mid-change, 42 simulated runs of 45 passed. In the rest, degraded reads lacked writes. The checker knows only the founding N, so it took W = 3 of four owners for all of them.
+
+## Two sides that retire each other
+
+*2027-01-09.* A retiring data center need not be ready, so that a dead one can be retired. With two data centers in a split, each side could therefore retire the other, and both then had one copy and quorums of one.
+
+A retirement now takes a step only if over half of all members are ready, those of the retiring data center included. Two sides cannot both have that. Both orders are still taken, and after the heal one is carried out and the other lapses.
+Refusing the order instead would not do, since the split may begin just after it.
+
+The cost is that a dead data center with half the members or more must have its nodes removed first. That is the operator's word that they are dead, and not just cut off.
+`a_data_center_that_is_down_can_be_retired` now removes them where there are two. The expected failure, now in `retiring_in_a_split.rs`, had begun by demanding that one side save a write alone, which was the bug itself. It now demands that neither side makes a quorum.

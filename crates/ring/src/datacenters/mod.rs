@@ -253,6 +253,8 @@ impl Datacenters {
 
     /// Whether those that are not ready for the next step are too few to make a quorum under the last. Usually one may be down,
     /// or all of a data center that is retiring.
+    ///
+    /// A retirement also needs over half of all members. Otherwise the two sides of a split could retire each other.
     pub fn are_enough(&self, members: &Members, is_ready: impl Fn(NodeId) -> bool) -> bool {
         let Some(change) = self.change() else {
             return false;
@@ -273,6 +275,7 @@ impl Datacenters {
             Verb::Retire => {
                 inside.min(self.replicas_per_dc) + outside < self.with_it().r
                     && (outside == 0 || !self.needs_syncs())
+                    && 2 * (inside + outside) < members.present().count()
             }
         }
     }

@@ -384,11 +384,16 @@ fn a_data_center_that_is_down_can_be_retired() {
     for datacenters in [2, 3] {
         let (mut cluster, key) = (founded(datacenters, Shape::default(), 0), cart("ada"));
         cluster.save(A, &key, add("mug", 1));
-        running_in(&cluster, 1)
-            .into_iter()
-            .for_each(|it| cluster.crash(it));
+        let down = running_in(&cluster, 1);
+        down.iter().for_each(|it| cluster.crash(*it));
         cluster.run_for(seconds(10));
         cluster.change_datacenters(Retire, 1, A).unwrap();
+        // Half of the members might be retiring the other half.
+        if datacenters == 2 {
+            cluster.run_for(seconds(60));
+            assert_eq!(cluster.step_at(A), Step::Ordered);
+            down.iter().for_each(|it| assert!(cluster.remove(*it, A)));
+        }
         run_to(&mut cluster, Step::Done);
         cluster.run_for(seconds(5));
         let w = cluster.terms_at(A).w as u8;

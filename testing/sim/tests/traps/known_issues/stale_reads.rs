@@ -119,27 +119,3 @@ fn a_degraded_read_has_every_write_of_the_owners_that_answered() {
         "the read left out a copy"
     );
 }
-
-#[test]
-#[should_panic = "the read missed a saved write"]
-fn data_centers_that_retire_each_other_do_not_both_make_quorums() {
-    let (r, w) = cartwheel_protocol::quorums(2, None, None);
-    let shape = cartwheel_sim::Shape {
-        datacenters: 2,
-        r,
-        w,
-        ..super::shape(1)
-    };
-    let (key, mut cluster) = (cart("k"), cartwheel_sim::Cluster::settled(shape, 0));
-    cluster.isolate(&[0]);
-    cluster.run_for(seconds(30));
-    for (here, there) in [(0, 1), (1, 0)] {
-        let retire = cartwheel_ring::Verb::Retire;
-        cluster.change_datacenters(retire, there, here).unwrap();
-    }
-    cluster.run_for(seconds(60));
-    let write = crate::sharing::on_one_node(add("mug", 1));
-    assert_eq!(super::answer_to(&mut cluster, 0, &key, write), "saved");
-    let shown = read_strictly(&mut cluster, 1, &key, 1);
-    assert_ne!(shown, "nothing", "the read missed a saved write");
-}
