@@ -29,9 +29,9 @@ If it has the old file and clients before any restored seed is up, it cannot be 
 A model's review of this fix found that those stayed on their disks for good: given `--restored-as` afterwards, the node refused its own directory as another cluster's.
 It now relabels a directory that has never been part of a cluster and is undamaged, joins, and hands the writes over. A rejected node's log says to do that. A start with that flag on such a directory opens it twice.
 
-It does not join by itself. A seed could tell it the name, but it has no way to know that the operator means it: a wiped node of the original, with a drill's seed, must not take its writes to the drill. That was not built.
+It did not join by itself. A seed could tell it the name, but it has no way to know that the operator means it: a wiped node of the original, with a drill's seed, must not take its writes to the drill. So [a restore now says whether it is a drill](restoring.md#new-nodes-with-the-old-file).
 
-`a_node_that_was_in_no_cluster_yet_brings_its_writes_to_a_restored_one` fails without this, and `a_member_of_the_original_does_not_pass_into_a_restored_cluster` guards it. `a_new_node_finds_its_restored_cluster_by_itself` is expected to fail.
+`a_node_that_was_in_no_cluster_yet_brings_its_writes_to_a_restored_one` fails without this, and `a_member_of_the_original_does_not_pass_into_a_restored_cluster` guards it.
 
 ## Tests
 

@@ -37,3 +37,20 @@ Whoever holds a drill's cluster file can sign contexts that production accepts, 
 
 Two restores of one backup form the same cluster, unless `--as` gives them different names. They can meet only through a
 shared seed or address.
+
+## New nodes with the old file
+
+*2027-01-09.* A machine with no copy has only the old file. It took writes while no restored seed was up, and [kept them until an operator restarted it](bug-machine-passes-over-a-restore.md#writes-that-were-taken-before-any-seed-was-up).
+
+A restore now leaves a note that the new cluster takes the old one's place, unless it is given `--drill`. A node that has been in no cluster for five seconds asks its seeds, and one with the note tells it the name.
+The node writes the note itself, starts again in the same process, relabels its directory and hands its writes over. The note comes first, so a crash in the relabelling is finished at the next start.
+
+| Option | Verdict |
+|---|---|
+| Answer in the handshake | The two have no secret in common, and a node that was given the new file has lost the old one |
+| Answer anybody | A peer port must stay silent to strangers, and a forged name would take a node out of its cluster |
+| Tell only nodes whose names the backup does not list | The usual case is a listed member that made no copy |
+| Make a drill the default | A real restore is done in a hurry, and its mistake strands writes. A drill's mistake also needs a wiped node of production that has the drill's address as a seed, and reaches no other |
+| **One question on the peer port, proved with the hash key** | Both clusters have that key. The answer is proved with the new secret, which only a holder of the old one can check |
+
+Directories that an earlier release restored have no note, and stay silent. A node whose disk has been in a cluster never asks.

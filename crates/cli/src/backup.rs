@@ -11,6 +11,7 @@ use cartwheel_admin::api::{self, Outcomes, Prepared};
 use cartwheel_admin::{
     BACKUP_ID_CHECK_FILE, BACKUP_ID_FILE, COVERAGE_FILE, check_backup_name, create_whole,
 };
+use cartwheel_runtime::succession;
 use cartwheel_storage::{copy_synced, mark_restored, restored_as};
 use serde_json::json;
 
@@ -194,6 +195,11 @@ pub struct Restore {
     /// A name for the new cluster, the same on every machine [default: the backup's own id]
     #[arg(long = "as", value_name = "NAME")]
     name: Option<String>,
+    // Gains a copy that no new node joins by mistake; there is nothing to measure. Off because a machine with no copy would
+    // then strand its writes after a disaster. Turn it on whenever the original still runs. See journal/restoring.md.
+    /// The original cluster goes on. New nodes that have its file are then not told to join this one
+    #[arg(long, conflicts_with = "same_cluster")]
+    drill: bool,
     // Gains a node that rejoins production with most of its rows; the time saved was not measured. Off because a
     // restore drill once took over production's names. Turn it on to put back a node of the live cluster whose disk is
     // gone. See journal/restoring.md.
@@ -247,9 +253,11 @@ impl Restore {
             ] {
                 _ = fs::remove_file(draft.join(file));
             }
-            Ok(name
-                .iter()
-                .try_for_each(|name| mark_restored(draft, name))?)
+            if let Some(name) = &name {
+                mark_restored(draft, name)?;
+                succession::note(draft, Some(name.as_str()).filter(|_| !self.drill))?;
+            }
+            Ok(())
         };
         create_whole(&std::path::absolute(&self.data_dir)?, fill)
             .with_context(|| format!("cannot restore to {data_dir}"))?;

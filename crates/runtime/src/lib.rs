@@ -28,6 +28,7 @@ mod readers;
 mod revocation;
 mod rhythm;
 mod seeds;
+pub mod succession;
 mod voucher;
 
 pub use barrier::{Barrier, PendingCut};

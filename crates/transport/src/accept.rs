@@ -5,13 +5,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, yield_now};
 use tokio::time::{sleep, timeout};
 
 use crate::liveness::PATIENCE;
+use crate::socket::Answerer;
 use crate::stream::{Arrival, Preamble};
 
 /// Beyond this many connections that have yet to speak the oldest is cut off, so silent strangers cannot keep a
@@ -25,7 +26,11 @@ fn most_silent_connections() -> usize {
 }
 
 /// Runs until the receiver of `arrivals` is dropped.
-pub(crate) async fn run(listener: TcpListener, arrivals: mpsc::Sender<Arrival>) {
+pub(crate) async fn run(
+    listener: TcpListener,
+    answerer: Option<Answerer>,
+    arrivals: mpsc::Sender<Arrival>,
+) {
     let most_silent = most_silent_connections();
     let mut silent = VecDeque::<AbortHandle>::new();
     loop {
@@ -37,7 +42,13 @@ pub(crate) async fn run(listener: TcpListener, arrivals: mpsc::Sender<Arrival>) 
             Ok((socket, from)) => {
                 silent.retain(|task| !task.is_finished());
                 silent.push_back(
-                    tokio::spawn(read_preamble(socket, from, arrivals.clone())).abort_handle(),
+                    tokio::spawn(read_preamble(
+                        socket,
+                        from,
+                        answerer.clone(),
+                        arrivals.clone(),
+                    ))
+                    .abort_handle(),
                 );
                 let excess = silent.len().saturating_sub(most_silent);
                 silent.drain(..excess).for_each(|oldest| oldest.abort());
@@ -55,9 +66,18 @@ pub(crate) async fn run(listener: TcpListener, arrivals: mpsc::Sender<Arrival>) 
 }
 
 /// A member's preamble comes on the heels of its connection, however long the path is.
-async fn read_preamble(mut socket: TcpStream, from: SocketAddr, arrivals: mpsc::Sender<Arrival>) {
+async fn read_preamble(
+    mut socket: TcpStream,
+    from: SocketAddr,
+    answerer: Option<Answerer>,
+    arrivals: mpsc::Sender<Arrival>,
+) {
     let mut preamble = Preamble([0; _]);
     if let Ok(Ok(_)) = timeout(PATIENCE, socket.read_exact(&mut preamble.0)).await {
+        if let Some(answer) = answerer.and_then(|answer| answer(&preamble.0)) {
+            _ = timeout(PATIENCE, socket.write_all(&answer)).await;
+            return;
+        }
         _ = arrivals
             .send(Arrival::Connection {
                 socket,

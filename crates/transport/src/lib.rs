@@ -46,5 +46,5 @@ pub use credential::{
 pub use parcel::Traffic;
 pub use peers::{Event, Notice, Peers, Settings, To};
 pub use shaping::{Link, WrongLink};
-pub use socket::Sockets;
+pub use socket::{Answerer, Opening, Sockets};
 pub use version::WireVersion;

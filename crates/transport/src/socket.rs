@@ -9,6 +9,7 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use nix::errno::Errno;
@@ -19,6 +20,7 @@ use nix::sys::socket::{
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
+use crate::keys::SEAL_BYTES;
 use crate::packet::MAX_PACKET_BYTES;
 
 const BATCH: usize = 32;
@@ -31,8 +33,14 @@ const BUFFER_BYTES: usize = 4 << 20;
 pub struct Sockets {
     pub(crate) tcp: TcpListener,
     pub(crate) udp: UdpSocket,
+    pub(crate) answerer: Option<Answerer>,
     addr: SocketAddr,
 }
+
+/// What a connection begins with. That is a member's preamble, or else may be a question from a node that can make no link.
+pub type Opening = [u8; 9 + SEAL_BYTES];
+/// Gives the answer to an [`Opening`] that it knows for a question. Anybody can have it called.
+pub type Answerer = Arc<dyn Fn(&Opening) -> Option<Vec<u8>> + Send + Sync>;
 
 impl Sockets {
     /// Port 0 takes any that is free for both.
@@ -45,6 +53,10 @@ impl Sockets {
 
     pub fn addr(&self) -> SocketAddr {
         self.addr
+    }
+
+    pub fn answering(self, answerer: Option<Answerer>) -> Self {
+        Self { answerer, ..self }
     }
 
     fn bind_once(addr: SocketAddr) -> io::Result<Self> {
@@ -62,7 +74,12 @@ impl Sockets {
                  run `sysctl net.core.rmem_max={BUFFER_BYTES} net.core.wmem_max={BUFFER_BYTES}`"
             );
         }
-        Ok(Self { tcp, udp, addr })
+        Ok(Self {
+            tcp,
+            udp,
+            answerer: None,
+            addr,
+        })
     }
 }
 

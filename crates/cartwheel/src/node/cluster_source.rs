@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use cartwheel_protocol::StoppedCluster;
-use cartwheel_runtime::{ClusterFile, check_name};
+use cartwheel_runtime::{ClusterFile, check_name, succession};
 use cartwheel_storage::{
     StoppedDisk, check_format, finish_marking_restored, mark_restored, restored_as,
 };
@@ -35,10 +35,10 @@ impl ClusterSource {
     }
 
     /// A node that was started without `--restored-as` may have saved writes while it looked for its cluster. If it has never
-    /// found one, it takes those to the cluster that it is now given. Any other directory stays as it is.
+    /// found one, it takes those to the cluster that it is now given, or has been told of. Any other directory stays as it is.
     pub fn adopt_directory(&self) -> Result<()> {
         const FAILED: &str = "cannot relabel the data directory";
-        let Some(name) = &self.restored_as else {
+        let Some(name) = &(self.restored_as.clone()).or(succession::noted(&self.data_dir)) else {
             return Ok(());
         };
         finish_marking_restored(&self.data_dir, name).context(FAILED)?;

@@ -10,6 +10,7 @@ mod no_member;
 mod own_address;
 mod rejection;
 pub mod settings;
+mod successor;
 
 use std::io;
 use std::net::SocketAddr;
@@ -22,7 +23,7 @@ use cartwheel_api::Listeners;
 use cartwheel_protocol::{Ports, Settings};
 use cartwheel_ring::Member;
 use cartwheel_runtime::{
-    Departure, Driver, FoundingNote, Handle, Parts, QuorumNote, Rhythm, Sockets,
+    Departure, Driver, FoundingNote, Handle, Parts, QuorumNote, Rhythm, Sockets, succession,
 };
 use cartwheel_storage::{Identity, Storage};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -46,11 +47,22 @@ const FOUNDING_REMINDER: Duration = Duration::from_secs(15);
 pub fn run(args: Args) -> Result<()> {
     let log = logging::start(&args);
     ensure_no_backup(&args.data_dir)?;
-    let source = ClusterSource::of(&args);
+    if let Some(name) = run_in_cluster(&args, &log, true)? {
+        succession::note(&args.data_dir, Some(&name))
+            .context("cannot note the restored cluster")?;
+        run_in_cluster(&args, &log, false)?;
+    }
+    tracing::info!("stopped");
+    Ok(())
+}
+
+/// If it `may_pass_on`, it ends early with the name of a restored cluster that has taken this one's place.
+fn run_in_cluster(args: &Args, log: &Log, may_pass_on: bool) -> Result<Option<String>> {
+    let source = ClusterSource::of(args);
     source.adopt_directory()?;
     let cluster = source.load()?;
     let (name, dc) = (&args.name, &args.dc);
-    datacenter::check(&args, &cluster)?;
+    datacenter::check(args, &cluster)?;
     // A node has a few connections for each peer, and one for each client.
     _ = rlimit::increase_nofile_limit(u64::MAX);
 
@@ -60,7 +72,7 @@ pub fn run(args: Args) -> Result<()> {
             args.peer_addr
         )
     })?;
-    let mut peer_addr = own_address::find(&args, sockets.addr())?;
+    let mut peer_addr = own_address::find(args, sockets.addr())?;
     let listen = |peer_addr: SocketAddr| -> Result<(Listeners, Member)> {
         let listeners = Listeners::bind(args.clients.clone())?;
         let (http_addr, redis_addr) = listeners.advertised(peer_addr.ip());
@@ -83,7 +95,7 @@ pub fn run(args: Args) -> Result<()> {
         node_name: name.clone(),
     };
     let storage = Storage::open(&args.data_dir, identity, args.storage())?;
-    let key = credential::find(&args, &cluster)?;
+    let key = credential::find(args, &cluster)?;
     tracing::info!(name, dc, cluster = cluster.id, %peer_addr, version = env!("CARGO_PKG_VERSION"), "starting");
     if let Some(warning) = cluster.quorum_warning() {
         tracing::warn!("{warning}");
@@ -94,15 +106,17 @@ pub fn run(args: Args) -> Result<()> {
     seeds.dedup();
     let bound_addr = sockets.addr();
     let latest = LatestClusterFile::new(source, cluster.clone());
-    if args.restored_as.is_some() {
+    if cluster.restored_as.is_some() {
         // A new data directory can take its own file only now.
         latest.reload();
     }
     let authority = cluster.authority(&args.cluster)?;
-    let parts = |sockets, me: &Member| Parts {
+    let answerer = succession::is_noted(&args.data_dir, &cluster).then(|| latest.clone());
+    let answerer = answerer.map(|latest| succession::answerer(move || latest.get()));
+    let parts = |sockets: Sockets, me: &Member| Parts {
         cluster: latest.get(),
         key: key.clone(),
-        readmit: credential::readmit(&args, &cluster, &key),
+        readmit: credential::readmit(args, &cluster, &key),
         settings: Settings {
             authority: authority.clone(),
             ..args.settings(&cluster, me.clone())
@@ -111,7 +125,7 @@ pub fn run(args: Args) -> Result<()> {
         was_founded_before: FoundingNote::is_written(&args.cluster, &cluster),
         quorum_note: QuorumNote::beside(&args.cluster, cluster.identity()),
         founding_note: FoundingNote::if_unwritten(&args.cluster, &cluster),
-        sockets,
+        sockets: sockets.answering(answerer.clone()),
         storage: storage.clone(),
         scrub: args.scrub(),
         rhythm: Rhythm::default(),
@@ -120,7 +134,7 @@ pub fn run(args: Args) -> Result<()> {
         parts
             .rhythm
             .runtime()?
-            .block_on(serve(&args, parts, listeners, &log, &latest))
+            .block_on(serve(args, parts, listeners, log, &latest, may_pass_on))
     };
     let bind_again = || Sockets::bind(bound_addr).context("cannot listen for peers again");
     let mut ending = run(parts(sockets, &me), Some(listeners))?;
@@ -138,15 +152,15 @@ pub fn run(args: Args) -> Result<()> {
         parts.settings.is_executor = true;
         ending = run(parts, None)?;
     }
-    if let Ending::NoMember(reason) = ending {
-        return Err(NoMember {
+    match ending {
+        Ending::NoMember(reason) => Err(NoMember {
             name: name.clone(),
             reason,
         }
-        .into());
+        .into()),
+        Ending::Restored(name) => Ok(Some(name)),
+        _ => Ok(None),
     }
-    tracing::info!("stopped");
-    Ok(())
 }
 
 /// A backup knows its node's name and peers. Started as it is, it would call them and take the name.
@@ -171,6 +185,8 @@ enum Ending {
     Readmitted,
     /// The name that it advertises has this address now.
     Moved(SocketAddr),
+    /// It is in no cluster yet, and a seed says that its cluster has been restored under this name.
+    Restored(String),
     /// It was no member when it started, or has found that it was removed.
     NoMember(Reason),
 }
@@ -181,6 +197,7 @@ async fn serve(
     listeners: Option<Listeners>,
     log: &Log,
     latest: &LatestClusterFile,
+    may_pass_on: bool,
 ) -> Result<Ending> {
     let own = OwnAddresses {
         bound: parts.sockets.addr(),
@@ -215,9 +232,21 @@ async fn serve(
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
         signals.push(tokio::spawn(stop_on(signal(kind)?, handle.clone())));
     }
+    let is_told_to_stop = || signals.iter().any(|it| it.is_finished());
     let new_address = async || {
-        let has_moved = moving.is_finished() && !signals.iter().any(|it| it.is_finished());
+        let has_moved = moving.is_finished() && !is_told_to_stop();
         has_moved.then_some(moving)?.await.ok()?
+    };
+    let seeds = Vec::from_iter(args.seed.iter().filter(|_| may_pass_on).cloned());
+    let passing_on = tokio::spawn(successor::stop_on_news(
+        handle.clone(),
+        latest.clone(),
+        seeds,
+        own.bound,
+    ));
+    let successor = async || {
+        let has_heard = passing_on.is_finished() && !is_told_to_stop();
+        has_heard.then_some(passing_on)?.await.ok()?
     };
     tokio::spawn(reload_secrets_on(
         signal(SignalKind::hangup())?,
@@ -277,6 +306,9 @@ async fn serve(
     driver.run_until(sleep(LINGER)).await;
     if let Some(revocation) = driver.revocation() {
         return Ok(Ending::NoMember(Reason::Revoked(revocation)));
+    }
+    if let Some(name) = successor().await {
+        return Ok(Ending::Restored(name));
     }
     Ok(match driver.departure() {
         Some(Departure::Replaced) => Ending::Replaced,

@@ -17,7 +17,7 @@ use std::time::Duration;
 use cartwheel_runtime::{Endpoint, Handle};
 use rand::seq::IteratorRandom;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpSocket;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -146,15 +146,19 @@ async fn first_open(
     None
 }
 
-async fn is_another_nodes_open_port(addr: SocketAddr, bound: SocketAddr) -> std::io::Result<bool> {
+/// From the peer IP, so that a firewall treats this like any other traffic between nodes.
+pub async fn connect(addr: SocketAddr, bound: SocketAddr) -> std::io::Result<TcpStream> {
     let socket = if bound.is_ipv4() {
         TcpSocket::new_v4()?
     } else {
         TcpSocket::new_v6()?
     };
-    // From the peer IP, so that a firewall treats this like any other traffic between nodes.
     socket.bind(SocketAddr::new(bound.ip(), 0))?;
-    let mut stream = timeout(CHECK_INTERVAL, socket.connect(addr)).await??;
+    timeout(CHECK_INTERVAL, socket.connect(addr)).await?
+}
+
+async fn is_another_nodes_open_port(addr: SocketAddr, bound: SocketAddr) -> std::io::Result<bool> {
+    let mut stream = connect(addr, bound).await?;
     let is_this_node = stream.local_addr()?.ip() == addr.ip() && addr.port() == bound.port();
     // The kernel takes connections for a paused process too, but only one that runs closes them.
     stream.shutdown().await?;

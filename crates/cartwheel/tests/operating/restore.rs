@@ -102,22 +102,25 @@ fn a_copy_is_restored_into_a_new_volume_that_no_rename_can_replace() -> Result<(
     Ok(())
 }
 
-/// A new node has saved a pen while its only seed was down. That one has since been restored as `monday`.
-fn a_pen_beside_a_restore() -> Result<(Cluster, String)> {
+/// A new node has saved a pen while its only seed was down. That one has since been restored as `monday`, with these flags.
+fn a_pen_beside_a_restore(flags: &[&str]) -> Result<(Cluster, String)> {
     let (mut cluster, copy) = one_node_and_its_copy()?;
     let data_dir = destroy(&mut cluster)?;
     let new = cluster.join("east")?;
     cluster.wait_for("the pen to be saved", |cluster| {
         cluster.client(&new).add("ada?w=1", "pen", 1)?.json()
     })?;
-    restore(&copy, &data_dir).arg("--as=monday").text()?;
+    restore(&copy, &data_dir)
+        .arg("--as=monday")
+        .args(flags)
+        .text()?;
     cluster.restart("east-1")?;
     Ok((cluster, new))
 }
 
 #[test]
 fn a_node_that_was_in_no_cluster_yet_brings_its_writes_to_a_restored_one() -> Result<()> {
-    let (mut cluster, new) = a_pen_beside_a_restore()?;
+    let (mut cluster, new) = a_pen_beside_a_restore(&["--drill"])?;
     cluster.kill(&new)?;
     cluster.set_environment(&new, vec!["CARTWHEEL_RESTORED_AS=monday".into()]);
     let identity = cluster.node(&new).data_dir.join("identity");
@@ -192,19 +195,34 @@ fn a_restored_node_keeps_a_rotation_of_the_given_file_or_of_its_own() -> Result<
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
+/// Whether the node joins, or says that its seeds reject it.
+fn joins(cluster: &mut Cluster, new: &str) -> Result<bool> {
+    cluster.wait_for("it to join or give up", |cluster| {
+        let has_joined = cluster.client(new).status()?["founded"] == true;
+        let log = fs::read_to_string(&cluster.node(new).log)?;
+        ensure!(has_joined || log.contains("restart it with --restored-as"));
+        Ok(has_joined)
+    })
+}
 
-    #[test]
-    #[should_panic = "the new node stays out"]
-    fn a_new_node_finds_its_restored_cluster_by_itself() {
-        let (mut cluster, new) = a_pen_beside_a_restore().unwrap();
-        let has_joined = cluster.wait_for("it to join or give up", |cluster| {
-            let has_joined = cluster.client(&new).status()?["founded"] == true;
-            let log = fs::read_to_string(&cluster.node(&new).log)?;
-            ensure!(has_joined || log.contains("restart it with --restored-as"));
-            Ok(has_joined)
-        });
-        assert!(has_joined.unwrap(), "the new node stays out");
-    }
+#[test]
+fn a_new_node_finds_its_restored_cluster_by_itself() -> Result<()> {
+    let (mut cluster, new) = a_pen_beside_a_restore(&[])?;
+    assert!(joins(&mut cluster, &new)?, "the new node stays out");
+    cluster.settle()?;
+    cluster.kill(&new)?;
+    cluster.restart(&new)?;
+    cluster.settle()?;
+    let items = cluster.client("east-1").cart("ada")?.json()?["items"].take();
+    assert!(items["mug"] == 1 && items["pen"].is_number(), "{items}");
+    Ok(())
+}
+
+#[test]
+fn a_drill_draws_no_new_node_away_from_the_original() -> Result<()> {
+    let (mut cluster, new) = a_pen_beside_a_restore(&["--drill"])?;
+    assert!(!joins(&mut cluster, &new)?);
+    let label = cartwheel_storage::restored_as(&cluster.node(&new).data_dir);
+    assert_eq!(label, None);
+    Ok(())
 }

@@ -145,6 +145,7 @@ impl Peers {
         let (ip, memory) = (sockets.addr().ip(), FrameMemory::new());
         tokio::spawn(accept::run(
             TcpListener::from_std(sockets.tcp)?,
+            sockets.answerer,
             arriving.clone(),
         ));
         let surroundings = Surroundings {
