@@ -58,11 +58,24 @@ It is no snapshot. A line can be in both carts, or in neither if it moves twice,
 *2027-01-09. Both were found by a model's review of the earlier fixes.*
 
 A key that the second pass takes for a gain may have lost a line too. That now calls for the third pass, as a lower quantity did: `an_export_has_a_line_that_leaves_a_cart_which_gains_another`.
-More passes would not help a line that moves twice, since a pass can see no change at all while it does: `an_export_has_a_line_that_moves_twice` is expected to fail.
+More passes would not help a line that moves twice, since a pass can see no change at all while it does: `an_export_lacks_a_line_that_moves_twice_ahead_of_its_passes` shows that, and the manual says it.
 
 An export [waited for no member that was moving in](bug-moves-stop-scans.md). But that member votes in the partitions that it has got, and a write at `w=1` is full on it alone.
 A round now also says whom a node has yet to sync from in such partitions, and an export waits for that. Where the newcomer has no vote it is a holder, so reads find its write. The cost is one more sync for each other owner.
 The tests are `an_export_waits_for_a_new_owners_rows_though_not_for_its_move`, `a_new_owner_that_votes_is_unheard_until_its_write_has_been_fetched` and `a_new_owner_that_is_moving_in_need_not_be_heard_since_reads_find_its_write`. No real cluster has shown the miss.
 
-Waiting for the newcomers' own syncs too was built, and undone. They queue behind the move, and an export then failed after 20 s. So two new owners that both vote can still make a read's quorum without a write at `w=1` that only the third has:
-`an_export_waits_until_a_new_owner_has_every_write_where_it_votes` is expected to fail.
+Waiting for the newcomers' own syncs too was built, and undone. They queue behind the move, and an export then failed after 20 s. So two new owners that both vote could still make a read's quorum without a write at `w=1` that only the third had.
+
+## Two new owners
+
+*2027-01-09.* If its wait has passed over R newcomers or more, an export now hears every owner. Its listings wait for each owner that is answering, and leave no key out for being deleted on another. Its reads ask for N votes, and for fewer if that is refused.
+
+| Option | Verdict |
+|---|---|
+| Have newcomers sync first where they vote | A partition can finish moving in during the export, from a walk that began before the write. No wait at the start covers that |
+| Always hear every owner | Each read would wait for the farthest data center, and with one member dead each of its keys would be refused once |
+| **Hear every owner only then** | Chosen, and the only one built. If a member dies during such an export, its keys are slow |
+
+An export or import also skipped its round if no member held hints. With every owner up, a quorum could then miss a write at `w=1` too. It now skips the round only if members are away, so that reads hear all the rest, or so that no round could end. That costs half a second and one round.
+
+The expected failure had demanded the wait. `an_export_has_the_writes_that_only_the_old_owner_beside_two_new_ones_has` demands the writes instead, on real processes.

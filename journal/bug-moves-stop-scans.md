@@ -18,7 +18,7 @@ An export no longer waits for a member that is moving in, if every member is up 
 **What is left.** With a member away, a degraded write may have one copy in reach, and two caretakers can make a quorum without it. An import must also find its own unanswered writes, which have no holder. Both still wait for moves.
 A cure would have the round bring rows to caretakers, and was not built.
 
-**Cost.** Pages are shorter where caretakers are needed, since each ends where the caretaker changes. In two moves at once, an export [can miss a write at `w=1`](bug-export-omits-carts.md#a-cart-that-gains-and-loses-and-a-write-that-only-a-new-owner-has).
+**Cost.** Pages are shorter where caretakers are needed, since each ends where the caretaker changes. In two moves at once, an export [could miss a write at `w=1`](bug-export-omits-carts.md#a-cart-that-gains-and-loses-and-a-write-that-only-a-new-owner-has).
 
 **Tests.** `joins_in_several_data_centers_stop_no_listing`, `leaves_in_several_data_centers_stop_no_listing` and `an_export_does_not_wait_for_moves_in_two_data_centers`.
 `a_listing_is_degraded_but_whole_while_one_owner_is_new_and_another_is_down` now demands a full answer first, and restarts the caretaker before it makes its old demands.

@@ -50,12 +50,22 @@ impl Effort {
 }
 
 /// Some keys that exist, and where the next page begins.
-pub struct Page {
-    pub keys: Vec<(Key, KeyType)>,
+pub struct Page<K = (Key, KeyType)> {
+    pub keys: Vec<K>,
     /// `None` after the last page.
     pub next: Option<Place>,
     /// Some of the owners that answered were still catching up.
     pub degraded: bool,
+}
+
+impl<K> Page<K> {
+    pub fn map<T>(self, change: impl Fn(K) -> T) -> Page<T> {
+        Page {
+            keys: self.keys.into_iter().map(change).collect(),
+            next: self.next,
+            degraded: self.degraded,
+        }
+    }
 }
 
 /// Lists the keys of one key space for one client.
@@ -79,6 +89,30 @@ impl<M: ReplyMemory + Sync> Lister<'_, M> {
         cursor: Place,
         count: usize,
     ) -> Result<Page, Failure> {
+        let Page {
+            keys,
+            next,
+            degraded,
+        } = self.unconfirmed(partitions, cursor, count, false).await?;
+        let keys = stream::iter(keys)
+            .map(|listed| self.confirm(listed, degraded))
+            .buffered(READS_AT_ONCE);
+        let keys: Vec<_> = keys.try_collect().await?;
+        Ok(Page {
+            keys: keys.into_iter().flatten().collect(),
+            next,
+            degraded,
+        })
+    }
+
+    /// The same, with each key that is live on any owner that was heard, although another may have removed it.
+    pub async fn unconfirmed(
+        &self,
+        partitions: Range<u16>,
+        cursor: Place,
+        count: usize,
+        of_every_owner: bool,
+    ) -> Result<Page<ListedKey>, Failure> {
         let (count, end) = (
             count.clamp(1, MAX_COUNT),
             Place::start_of(Partition(partitions.end)),
@@ -104,6 +138,7 @@ impl<M: ReplyMemory + Sync> Lister<'_, M> {
                 until,
                 limit,
                 strict: self.strict,
+                of_every_owner,
             };
             let Listed {
                 keys,
@@ -125,12 +160,8 @@ impl<M: ReplyMemory + Sync> Lister<'_, M> {
                 width = likely_enough.clamp(1, (width * WIDENING).min(List::MAX_PARTITIONS.into()));
             }
         }
-        let keys = stream::iter(listed)
-            .map(|listed| self.confirm(listed, is_degraded))
-            .buffered(READS_AT_ONCE);
-        let keys: Vec<_> = keys.try_collect().await?;
         Ok(Page {
-            keys: keys.into_iter().flatten().collect(),
+            keys: listed,
             next: (from < end).then_some(from),
             degraded: is_degraded,
         })

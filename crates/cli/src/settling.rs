@@ -1,7 +1,7 @@
 //! Waiting until strict reads show every write that has been saved so far.
 //!
 //! A degraded write may be on fallbacks and on one owner or none, where a read does not find it. An export would leave it
-//! out. An import would not replace it, and it would come back later. So unless nothing lies on a fallback, the members
+//! out. An import would not replace it, and it would come back later. So the members
 //! are told to bring all that they have to its owners. A saved write is on W members, so fewer than W may be away.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use cartwheel_admin::api::{Node, Outcome, Outcomes, Overview, Settling};
+use serde::{Deserialize, Serialize};
 
 use crate::client::Client;
 
@@ -37,18 +38,28 @@ pub enum Writes {
     All,
 }
 
+/// Whom a read must hear, to find the writes that a wait was for.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Hearing {
+    #[default]
+    Quorum,
+    /// The wait has passed over so many members that are moving in that they could make a quorum by themselves.
+    EveryOwner,
+}
+
 /// `settle` is given the moment at which the wait began.
 pub fn wait_until_settled(
     look: impl Fn() -> Result<Overview>,
     writes: Writes,
     settle: impl Fn(Instant) -> Result<Outcomes<Settling>>,
-) -> Result<()> {
+) -> Result<Hearing> {
     let overview = look()?;
-    if can_be_read(&overview) && overview.nodes().all(|node| hides_nothing(node, &overview)) {
-        return Ok(());
-    }
     // Those that are away may come back at any time, and must not then make a read's quorum by themselves.
     let most_away = overview.shape.w.min(overview.shape.r) - 1;
+    if needs_no_round(&overview, most_away) {
+        return Ok(Hearing::Quorum);
+    }
     let laggards = |overview: &Overview| {
         let is_full = |node: &&Node| node.vitals.as_ref().is_some_and(|it| it.disk_is_full);
         Laggards {
@@ -63,12 +74,12 @@ pub fn wait_until_settled(
                 .collect(),
         }
     };
-    wait_for_rounds(
-        most_away,
-        laggards(&overview),
-        || Ok(laggards(&look()?)),
-        settle,
-    )
+    let look_again = || Ok(laggards(&look()?));
+    let passed_over = wait_for_rounds(most_away, laggards(&overview), look_again, settle)?;
+    Ok(match passed_over.len() < overview.shape.r {
+        true => Hearing::Quorum,
+        false => Hearing::EveryOwner,
+    })
 }
 
 /// Members that answer, but whose rounds will not end soon.
@@ -78,6 +89,7 @@ struct Laggards {
     full: BTreeSet<String>,
 }
 
+/// Gives the newcomers that it has not waited for.
 fn wait_for_rounds(
     most_away: usize,
     Laggards {
@@ -86,7 +98,7 @@ fn wait_for_rounds(
     }: Laggards,
     look_again: impl Fn() -> Result<Laggards>,
     settle: impl Fn(Instant) -> Result<Outcomes<Settling>>,
-) -> Result<()> {
+) -> Result<BTreeSet<String>> {
     let (began, mut questions) = (Instant::now(), 0);
     let (mut work_left, mut last_progress, mut has_said) = (HashMap::new(), began, false);
     std::thread::sleep(HEAD_START);
@@ -102,7 +114,7 @@ fn wait_for_rounds(
         let is_without_the_full = do_without(&mut members, &full, most_away);
         let mut reasons = obstacles(&members, most_away);
         if reasons.is_empty() {
-            return Ok(());
+            return Ok(newcomers);
         }
         if !is_without_the_full {
             reasons.splice(..0, full.iter().map(|it| format!("{it} has a full disk")));
@@ -129,11 +141,14 @@ fn wait_for_rounds(
     }
 }
 
-/// Whether the members that are away leave strict reads their quorum, even if each owns everything.
-fn can_be_read(overview: &Overview) -> bool {
+/// A write at `w=1` may be on one owner alone. So a round is made, unless reads hear all that are here or no round could end.
+fn needs_no_round(overview: &Overview, most_away: usize) -> bool {
     let is_away = |node: &&Node| node.vitals.as_ref().is_none_or(|it| !it.disk_works);
-    overview.nodes().filter(is_away).count()
-        <= overview.shape.replicas.saturating_sub(overview.shape.r)
+    let away = overview.nodes().filter(is_away).count();
+    // So many leave strict reads their quorum, even if each owns everything.
+    let spare = overview.shape.replicas.saturating_sub(overview.shape.r);
+    (away == spare || (most_away + 1..spare).contains(&away))
+        && overview.nodes().all(|node| hides_nothing(node, overview))
 }
 
 fn hides_nothing(node: &Node, overview: &Overview) -> bool {
@@ -289,13 +304,17 @@ mod tests {
         assert!(complaint.contains("full has a full disk"), "{complaint}");
     }
 
-    mod known_issues {
-        use super::*;
-
-        #[test]
-        #[should_panic = "it goes ahead"]
-        fn an_export_waits_until_a_new_owner_has_every_write_where_it_votes() {
-            assert!(!obstacles_of("newer", &["new"]).is_empty(), "it goes ahead");
-        }
+    #[test]
+    fn a_wait_names_the_new_owners_that_may_still_lack_a_write() {
+        let newcomers = BTreeSet::from(["new", "newer"].map(String::from));
+        let look = || {
+            Ok(Laggards {
+                newcomers: newcomers.clone(),
+                ..Laggards::default()
+            })
+        };
+        let settle = |_| old_awaits(json!({"new": 9}));
+        let passed_over = wait_for_rounds(1, Laggards::default(), look, settle);
+        assert_eq!(passed_over.unwrap(), newcomers);
     }
 }

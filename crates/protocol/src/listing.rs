@@ -46,6 +46,8 @@ pub struct List {
     pub limit: usize,
     /// Refuse rather than give a degraded answer.
     pub strict: bool,
+    /// Hear as many owners as can vote, and not just R. A write that asked for one copy may be on any of them.
+    pub of_every_owner: bool,
 }
 
 impl List {

@@ -33,6 +33,10 @@ struct ListQuery {
     // Turn it on when every key must be seen. See journal/listing.md.
     /// Answer 503 rather than give a degraded page.
     strict: Option<bool>,
+    // Gains the keys that writes with `w=1` have left on one owner. Off because it waits for the farthest owner, and may list keys
+    // that are gone. An export turns it on while several owners are new. See journal/bug-export-omits-carts.md.
+    /// List every key that any owner in reach has, even if another has deleted it.
+    every_owner: Option<bool>,
 }
 
 /// Some keys that exist. A page may be empty and yet not the last.
@@ -97,19 +101,27 @@ async fn list(
         query.count.map_or(DEFAULT_COUNT, |count| count as usize),
     );
     let places = (u64::from(partitions.end) << 32) as f64;
-    let page = lister
-        .page(partitions, Place(query.cursor.unwrap_or_default()), count)
-        .await?;
+    let cursor = Place(query.cursor.unwrap_or_default());
+    let page = if query.every_owner == Some(true) {
+        let page = lister.unconfirmed(partitions, cursor, count, true);
+        page.await?.map(|listed| listed.key)
+    } else {
+        let page = lister.page(partitions, cursor, count);
+        page.await?.map(|(key, _)| key)
+    };
     Ok(Json(Keys {
-        keys: page
-            .keys
-            .iter()
-            .map(|(key, _)| percent_encode(key.name(), ESCAPED).to_string())
+        keys: (page.keys.iter())
+            .map(|key| percent_encode(key.name(), ESCAPED).to_string())
             .collect(),
         next: page.next.map(|next| next.0),
         progress: page.next.map_or(1.0, |next| next.0 as f64 / places),
         degraded: page.degraded,
     }))
+}
+
+fn switch(name: &str, value: &str) -> Result<bool, Wrong> {
+    let parsed = value.to_ascii_lowercase().parse();
+    parsed.map_err(|_| Wrong::Syntax(format!("{name} must be true or false")))
 }
 
 impl ListQuery {
@@ -118,21 +130,23 @@ impl ListQuery {
             cursor: None,
             count: None,
             strict: None,
+            every_owner: None,
         };
         for (name, value) in form_urlencoded::parse(text.as_bytes()) {
             let (parameter, allowed) = match &*name {
                 "cursor" => (&mut query.cursor, 0..1 << 53),
                 "count" => (&mut query.count, 1..MAX_COUNT as u64 + 1),
                 "strict" if query.strict.is_none() => {
-                    let strict = value.to_ascii_lowercase().parse();
-                    query.strict = Some(
-                        strict.map_err(|_| Wrong::Syntax("strict must be true or false".into()))?,
-                    );
+                    query.strict = Some(switch(&name, &value)?);
+                    continue;
+                }
+                "every_owner" if query.every_owner.is_none() => {
+                    query.every_owner = Some(switch(&name, &value)?);
                     continue;
                 }
                 _ => {
                     return Err(Wrong::Syntax(format!(
-                        "{name:.40} is out of place; give cursor, count or strict, once each"
+                        "{name:.40} is out of place; give cursor, count, every_owner or strict, once each"
                     )));
                 }
             };

@@ -40,6 +40,50 @@ fn an_export_does_not_wait_for_moves_in_two_data_centers() -> Result<()> {
     Ok(())
 }
 
+/// The others fetch too slowly to get the writes in time.
+#[test]
+fn an_export_has_the_writes_that_only_the_old_owner_beside_two_new_ones_has() -> Result<()> {
+    const CARTS: usize = 100;
+    let mut cluster = three_nodes()?;
+    // Each tag fills one partition, which keeps its new owner moving in. The others are empty, and soon have their votes.
+    let ballast = (0..2000).map(|key| format!("HINCRBY {{{}}}{key} {key:0>900} 1", key % 10));
+    redis(&cluster)?.pipeline(&Vec::from_iter(ballast))?;
+    cluster.settle()?;
+    let mut join = |dc| cluster.join_with(dc, &["CARTWHEEL_PACE_CEILING=1024"]);
+    let joiners = [join("central")?, join("west")?];
+    for joiner in &joiners {
+        cluster.wait_for("the empty partitions to move", |cluster| {
+            let left = cluster.client(joiner).status()?["backlog"]["moving_in"].as_u64();
+            ensure!(matches!(left, Some(1..=10)));
+            Ok(())
+        })?;
+    }
+    cluster.cut_off(&[NODE])?;
+    let mut east = cluster.client(NODE);
+    cluster.wait_for("the cut", |_| {
+        ensure!(east.metric("cartwheel_channel_silent_peers", &[])? == 4.0);
+        Ok(())
+    })?;
+    for key in 0..CARTS {
+        east.add(&format!("lone:{key}?w=1"), &"x".repeat(900), 1)?
+            .json()?;
+    }
+    cluster.heal()?;
+    cluster.slow_down(&[NODE], Duration::from_millis(20))?;
+    cluster.wait_for("the heal", |cluster| {
+        let overview = cluster
+            .client(&joiners[0])
+            .get("/v1/admin/overview")?
+            .json()?;
+        ensure!(!overview.to_string().contains("unreachable"));
+        Ok(())
+    })?;
+    let address = format!("--addr={}", cluster.node(&joiners[0]).http_addr);
+    let exported = run(&cluster, &["export", "out", &address])?;
+    assert_eq!(exported["records"], 2000 + CARTS);
+    Ok(())
+}
+
 #[test]
 fn an_export_names_two_dead_members_of_three() -> Result<()> {
     let mut cluster = three_nodes()?;

@@ -1,6 +1,7 @@
 //! Cartwheel's side of a transfer: listing, reading and replacing keys over HTTP, through whichever nodes answer.
 
 use std::collections::HashSet;
+use std::ops::RangeInclusive;
 use std::sync::Mutex;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,7 +25,7 @@ use super::in_parallel;
 use super::record::{Blob, Contents, Name, Record};
 use super::replacement::{Quantities, Replacement, Unfit};
 use crate::client::{Client, Connection, JSON, fetch_overview, keep_to_cluster};
-use crate::settling;
+use crate::settling::{self, Hearing};
 use crate::text::warn;
 
 /// For how long a request is repeated while the cluster cannot serve it.
@@ -65,6 +66,9 @@ pub struct Cluster {
     current: AtomicUsize,
     parallel: usize,
     allows_unsettled: bool,
+    /// Those above R, up to N.
+    larger_quorums: RangeInclusive<usize>,
+    pub hearing: Hearing,
     clock: Mutex<Option<Clock>>,
     /// The keys that have had a write which was degraded or got no answer. It may lie where reads do not see it.
     doubtful: Mutex<HashSet<Name>>,
@@ -127,6 +131,8 @@ impl ClusterOptions {
             current: 0.into(),
             parallel: self.parallel.into(),
             allows_unsettled: self.allow_unsettled,
+            larger_quorums: overview.shape.r + 1..=overview.shape.replicas,
+            hearing: Hearing::Quorum,
             clock: Mutex::default(),
             doubtful: Mutex::default(),
         })
@@ -134,10 +140,11 @@ impl ClusterOptions {
 }
 
 impl Cluster {
-    /// Returns once strict reads show every write that was saved before the call.
-    pub fn wait_until_settled(&self, writes: settling::Writes) -> Result<()> {
+    /// Returns once strict reads show every write that was saved before the call, if they hear whom it says. After a wait for
+    /// [all writes](settling::Writes::All) that is any quorum.
+    pub fn wait_until_settled(&self, writes: settling::Writes) -> Result<Hearing> {
         if self.allows_unsettled {
-            return Ok(());
+            return Ok(Hearing::Quorum);
         }
         settling::wait_until_settled(
             || self.insist(fetch_overview),
@@ -179,9 +186,8 @@ impl Cluster {
             Space::Carts => ("carts", Name::Cart),
             Space::Objects => ("objects", Name::Object),
         };
-        let page: Page = self.get(&format!(
-            "/v1/{path}?strict=true&count={BATCH_KEYS}&cursor={cursor}"
-        ))?;
+        let path = format!("/v1/{path}?strict=true&count={BATCH_KEYS}&cursor={cursor}");
+        let page: Page = self.get(&path, &["every_owner=true".into()])?;
         let names = page
             .keys
             .iter()
@@ -273,7 +279,7 @@ impl Cluster {
     }
 
     fn read_cart(&self, path: &str) -> Result<Found> {
-        let mut answer: CartAnswer = self.get(&format!("{path}?strict=true"))?;
+        let mut answer: CartAnswer = self.get_key(&format!("{path}?strict=true"))?;
         Ok(Found {
             contexts: vec![std::mem::take(&mut answer.context)],
             contents: answer.into_contents()?,
@@ -293,7 +299,7 @@ impl Cluster {
         }
         let (mut found, mut next) = (Found::default(), Some(String::new()));
         while let Some(from) = next {
-            let page: Page = self.get(&format!("{path}?strict=true&page={from}"))?;
+            let page: Page = self.get_key(&format!("{path}?strict=true&page={from}"))?;
             found
                 .contexts
                 .extend((!page.versions.is_empty()).then_some(page.context));
@@ -357,8 +363,29 @@ impl Cluster {
         })
     }
 
-    fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        self.insist(|node| node.get(path))
+    fn get_key<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        let larger_quorums = self.larger_quorums.clone().rev();
+        self.get(
+            path,
+            &Vec::from_iter(larger_quorums.map(|r| format!("r={r}"))),
+        )
+    }
+
+    /// To hear every owner that can answer, it first tries each of the parameters that ask for `more_owners`.
+    fn get<T: DeserializeOwned>(&self, path: &str, more_owners: &[String]) -> Result<T> {
+        self.insist(|node| {
+            for parameter in more_owners
+                .iter()
+                .filter(|_| self.hearing == Hearing::EveryOwner)
+            {
+                match node.get(&format!("{path}&{parameter}")) {
+                    // An owner is away, or the node's release or its N is not what the parameter needs.
+                    Err(error) if matches!(status_of(&error), Some(400 | 503)) => {}
+                    outcome => return outcome,
+                }
+            }
+            node.get(path)
+        })
     }
 
     /// Sends a write with an idempotency key.

@@ -15,7 +15,7 @@ use super::Gauge;
 use super::cluster::{Cluster, ClusterOptions, Space};
 use super::from_disks::FromDisks;
 use super::revision::{Revision, Taking, revise};
-use crate::settling::Writes;
+use crate::settling::{Hearing, Writes};
 use crate::text::count;
 
 /// The arguments of `cartwheel export`.
@@ -41,6 +41,8 @@ struct Checkpoint {
     /// Some of it was made with `--allow-unsettled`.
     #[serde(default)]
     may_lack_writes: bool,
+    #[serde(default)]
+    hearing: Hearing,
 }
 
 /// What an export reports.
@@ -66,10 +68,10 @@ impl Export {
         if self.disks.is_chosen() {
             return self.run_on_disks(&partial, &progress);
         }
-        let cluster = self.cluster.open()?;
+        let mut cluster = self.cluster.open()?;
         let may_lack_writes = self.cluster.allow_unsettled;
         // The file stays locked until it has its name.
-        let (_file, records) = copy(&cluster, &partial, &progress, may_lack_writes)
+        let (_file, records) = copy(&mut cluster, &partial, &progress, may_lack_writes)
             .context("the export stopped; run it again to resume")?;
         let revised = self.file.with_added_extension("revised");
         let revision = finish(&cluster, &partial, records, &revised)
@@ -149,23 +151,21 @@ impl Export {
 
 /// Returns the file, and the number of records in it.
 fn copy(
-    cluster: &Cluster,
+    cluster: &mut Cluster,
     partial: &Path,
     progress: &Path,
     may_lack_writes: bool,
 ) -> Result<(File, usize)> {
     let mut at = match fs::read(progress) {
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            cluster.wait_until_settled(Writes::Saved)?;
-            Checkpoint {
-                cluster: cluster.id.clone(),
-                space: Some(Space::Carts),
-                cursor: 0,
-                bytes: 0,
-                records: 0,
-                may_lack_writes,
-            }
-        }
+        Err(error) if error.kind() == ErrorKind::NotFound => Checkpoint {
+            hearing: cluster.wait_until_settled(Writes::Saved)?,
+            cluster: cluster.id.clone(),
+            space: Some(Space::Carts),
+            cursor: 0,
+            bytes: 0,
+            records: 0,
+            may_lack_writes,
+        },
         read => serde_json::from_slice(&read?).with_context(|| {
             format!(
                 "{} is damaged; delete it to start again",
@@ -183,6 +183,7 @@ fn copy(
         "it was begun on another cluster; give that one's --addr, or delete {} to start again",
         progress.display()
     );
+    cluster.hearing = at.hearing;
     let mut file = create_private(partial)?;
     ensure!(
         file.metadata()?.len() >= at.bytes,

@@ -43,6 +43,8 @@ struct Group {
     request: ListRequest,
     /// Each node's latest.
     answers: BTreeMap<NodeId, KeysHeld>,
+    /// It goes on beyond its quorum for as long as another owner is likely to answer.
+    wants_every_owner: bool,
     next_round: Time,
     has_news: bool,
     is_complete: bool,
@@ -57,6 +59,7 @@ impl Listing {
             until,
             limit,
             strict,
+            of_every_owner,
         } = list;
         let (first, limit) = (from.partition().0, limit.clamp(1, List::MAX_LIMIT));
         let until = until
@@ -94,6 +97,7 @@ impl Listing {
             Group {
                 ousted: turn.view.ousted(),
                 mark: turn.view.mark_of(&owners),
+                wants_every_owner: of_every_owner,
                 poll: Poll::new(turn, id, owners, &request.partitions),
                 request,
                 answers: BTreeMap::new(),
@@ -244,7 +248,7 @@ impl Group {
             lacks_backing: backing != Backing::Enough,
             owners_are_most,
             awaits_holders: poll.awaits_holders(turn.peers),
-            r: poll.quorum(None),
+            r: (poll.quorum(None)).max(usize::from(self.wants_every_owner) * poll.owners.len()),
             has_sole_owners_vote: poll.has_sole_owners_vote(turn),
             owners: poll.owners.len(),
             is_strict,
@@ -292,6 +296,11 @@ impl Group {
             && poll.add_caretakers(turn, true)
         {
             tally.outlook = poll.ask(turn, quorum::owners_wanted(&tally), question);
+        }
+        if self.wants_every_owner && !tally.outlook.expects_first_reply {
+            self.wants_every_owner = false;
+            wake.by(turn.now);
+            return Ok(());
         }
         tally.awaits_backing = quorum::awaits_backing(&tally, backing);
         match quorum::verdict(&tally) {

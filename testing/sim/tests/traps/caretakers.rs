@@ -259,6 +259,7 @@ fn scan(cluster: &mut Cluster) -> BTreeMap<Key, bool> {
             until,
             limit: 100,
             strict: true,
+            of_every_owner: false,
         };
         let page = cluster.list(A, list).expect("the listing is refused");
         found.extend((page.keys.into_iter()).map(|it| (it.key, it.key_type.is_some())));

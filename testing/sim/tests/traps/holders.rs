@@ -443,6 +443,7 @@ fn a_listing_has_a_cart_that_only_fallbacks_have() {
         until: Partition(partition.0 + 1),
         limit: 10,
         strict: true,
+        of_every_owner: false,
     };
     let listed = cluster.list(b, list).unwrap();
     assert_eq!(Vec::from_iter(listed.keys.iter().map(|it| &it.key)), [&key]);
@@ -465,6 +466,7 @@ fn a_listing_waits_for_slow_holders() {
         until: Partition(partition.0 + 1),
         limit: 10,
         strict: false,
+        of_every_owner: false,
     };
     let listed = cluster.list(b, list).unwrap();
     assert_eq!(Vec::from_iter(listed.keys.iter().map(|it| &it.key)), [&key]);

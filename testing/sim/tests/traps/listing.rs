@@ -25,6 +25,7 @@ fn page_of_carts(
             until,
             limit,
             strict: false,
+            of_every_owner: false,
         },
     )
 }
@@ -39,6 +40,7 @@ fn partition_of(cluster: &Cluster, key: &Key) -> List {
         until,
         limit: 10,
         strict: false,
+        of_every_owner: false,
     }
 }
 
@@ -393,4 +395,24 @@ fn a_scan_lists_every_key_once_while_members_join_leave_and_crash() {
         );
         cluster.finish();
     }
+}
+
+#[test]
+fn a_listing_of_every_owner_has_a_key_that_only_one_has_and_does_without_the_dead() {
+    let (key, (mut cluster, [a, lone, other])) = (cart("k"), three());
+    cluster.hold(move |item| item.from == lone && (item.carries_write() || item.carries_rows()));
+    cluster.save(lone, &key, crate::sharing::on_one_node(add("mug", 1)));
+    assert_eq!(cluster.holders(&key), [lone]);
+    let keys_listed = |cluster: &mut Cluster, of_every_owner| {
+        let list = List {
+            strict: true,
+            of_every_owner,
+            ..partition_of(cluster, &key)
+        };
+        cluster.list(a, list).unwrap().keys.len()
+    };
+    assert_eq!(keys_listed(&mut cluster, false), 0);
+    assert_eq!(keys_listed(&mut cluster, true), 1);
+    cluster.crash(other);
+    assert_eq!(keys_listed(&mut cluster, true), 1);
 }

@@ -60,6 +60,7 @@ fn a_listing_is_answered_although_streams_leave_no_room_for_datagrams() {
         until: Partition(partition.0 + 1),
         limit: 10,
         strict: true,
+        of_every_owner: false,
     };
     assert_eq!(cluster.list(A, list).unwrap().keys.len(), 1);
 }
