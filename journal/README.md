@@ -65,6 +65,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [What a backup covers](backup-coverage.md): a backup counts the nodes that may have let it down, where it used to fail if there were any.
 - [A backup is a power cut](backup-cut.md): one barrier in the disk's writer replaced the holds for merges and handoffs, which could not cover a shop's own moves.
 - [Exporting from disks](export-from-disks.md): carts come out of a backup, or out of formats 1 and 2, with no cluster.
+- [Absent disks](absent-volumes.md) are records in the member list, which any node closes on evidence, and an operator without it.
 - [Restoring a backup](restoring.md): a restore makes a new cluster, after a drill took over production's node names.
 - [Background bytes](background-bytes.md): repair and hint replay send under three times the data that differs, down from four to six times.
 - [Pacing](pacing.md): whoever asks pays for the request and its reply, which made the cap on each link hold.
@@ -220,7 +221,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A wrong clock and a slow owner left a lifetime without a time](bug-third-clock-is-late.md) (fixed): another machine is now asked.
 - [One machine's wrong clock expired carts](bug-one-machines-clock.md) (fixed): clocks and notes count by machine.
 - [Adds expired on a machine that started with a slow clock](bug-slow-clock-at-a-start.md) (fixed): they get a birth that no earlier deadline is for.
-- [Two empty volumes had a renewed cart destroyed](bug-empty-volumes-destroy-a-renewal.md) (partly fixed): the sweep waits an hour for disks that go together.
+- [Two empty volumes had a renewed cart destroyed](bug-empty-volumes-destroy-a-renewal.md) (fixed): the sweep waits for disks that go together.
 - [A late clear hid that a cart had been emptied in time](bug-late-clear-hides-an-emptying.md) (fixed): a row keeps every time of emptying, or a stretch that has it.
 - [A removal undid a decrement that it had not seen](bug-removal-undoes-a-decrement.md) (fixed).
 - [Concurrent decrements count as one](bug-concurrent-decrements.md) (fixed).

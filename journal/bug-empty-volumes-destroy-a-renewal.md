@@ -1,6 +1,6 @@
 # Two empty volumes had a renewed cart destroyed
 
-*2027-01-09. Status: partly fixed. Found by a model, in independent testing of the core. Release 0.2.0 has it too.*
+*2027-01-09. Status: fixed. [A stored list of absences](absent-volumes.md) has replaced the hour's wait. Found by a model, in independent testing of the core. Release 0.2.0 has it too.*
 
 ## How it showed
 
@@ -24,9 +24,9 @@ These were reasoned, and not built.
 - **Wait after every new disk.** With 600 nodes, routine replacements could stop the sweep for good.
 - **Wait without end.** A lost disk looks like an unmounted one, so expired carts would never be erased. It needs an operator's order that gives the disks up.
 
-## What remains
+## What remained
 
-The cart is still destroyed if the volumes stay away for over an hour, or if every node that saw them go restarts first. The second needs the old disks' names in the store. Both are [a known issue](../docs/known-issues.md#a-renewal-can-be-lost-while-its-volumes-are-unmounted).
+The cart was still destroyed if the volumes stayed away for over an hour, or if every node that saw them go restarted first.
 
 ## Cost
 
@@ -37,4 +37,4 @@ At first the wait also held up `datacenter add`, which read the same word on han
 ## Tests
 
 `a_new_data_center_does_not_wait_for_volumes` shows that regression.
-`a_renewal_holds_although_both_its_nodes_start_on_empty_volumes_for_a_while` and `owners_that_restart_wait_for_the_volumes_that_others_saw_go` fail without the fix. `empty_volumes.rs` also bounds the cost, and has the two expected failures. The simulator waits 70 s in place of an hour.
+`a_renewal_holds_although_both_its_nodes_start_on_empty_volumes_for_a_while` and `owners_that_restart_wait_for_the_volumes_that_others_saw_go` fail without the fix. `empty_volumes.rs` also bounds the cost.

@@ -26,6 +26,7 @@ A launcher that is killed cannot stop its nodes, which then keep their ports and
 
 | Switch | Gains | Off because |
 |---|---|---|
+| `restore --drill` | A restored copy that no new node joins by mistake | After a disaster, a machine with no copy would strand its writes |
 | `--yes` | A leave or a removal with no terminal | A wrong name takes out a healthy node or data center |
 | `import --delete-extra` | An exact copy of Redis, on [a second run](import.md) | It also deletes carts that only Cartwheel ever had |
 | `object put --blind` | No read before the put | The old versions stay as siblings |

@@ -46,6 +46,7 @@
 | **Series**, **step** | A home offers or buries dots only after a near member, its witness, has acknowledged a later step in their session. The dots that one witness vouches for are a series, which replaced the *chain*. |
 | **Channel**, **session**, **track** | The channel delivers items between two nodes in order and once, for as long as their session lasts. Large and background items have tracks of their own. |
 | **Deadline**, **sweep** | A cart's deadline is the time at which it expires. From then on its lines are *hidden*, until the sweep *destroys* them. |
+| **Absence** | A record of a disk that its member has gone from. It is *open* while a renewal may be on that disk and other absent ones alone. |
 | **Horizon** | The time up to which every saved renewal has reached its owners. Only deadlines before it are swept. |
 | **Stamp**, **birth** | When a line was made, and when the cart that it joined was born. A write is **amended** if its replicas show its stamp to be wrong. |
 | **Shaken**, **orphan** | A deadline that a checkout may have missed, and one of those whose cart has no line left from when it was given. |

@@ -73,6 +73,14 @@ tests:
       - { eval_time: 2m, expr: *firing, exp_samples: [] }
       - { eval_time: 7m, expr: *firing, exp_samples: [{ labels: '{alertname="CartwheelTokensFileWrong"}', value: 1 }] }
 
+  - name: disks that are mounted again in time, and disks that are not
+    interval: 1m
+    input_series:
+      - { series: 'cartwheel_awaited_volumes{instance="a"}', values: "2x10 0x10 2x40" }
+    promql_expr_test:
+      - { eval_time: 35m, expr: *firing, exp_samples: [] }
+      - { eval_time: 60m, expr: *firing, exp_samples: [{ labels: '{alertname="CartwheelVolumesAwaited"}', value: 1 }] }
+
   - name: a long move is no fault until it stops
     interval: 1m
     input_series:

@@ -60,6 +60,13 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "the disk of {{ $labels.instance }} is more than 80% full" }
 
+      # Nothing else ends this wait. The delay leaves time to mount a disk that was forgotten.
+      - alert: CartwheelVolumesAwaited
+        expr: max(cartwheel_awaited_volumes) > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations: { summary: "no expired cart is destroyed until {{ $value }} old disks are back or given up" }
+
       # Replicas are promised to agree within two hours of healing. This leaves one in which to act. A node whose
       # partitions are moving is never settled, and in a large cluster some always are.
       - alert: CartwheelNotSettling

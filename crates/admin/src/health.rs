@@ -240,6 +240,14 @@ pub(crate) fn judge(overview: &Overview) -> Health {
         let reason = "Every node that replied runs the new release, but some of its fixes wait for `cartwheel upgrade finish`.";
         findings.push((level, reason.into()));
     }
+    if !overview.awaited_volumes.is_empty() {
+        let reason = format!(
+            "Expired carts are not being destroyed, because the old disks of {} may hold renewals: mount them again, or run \
+             `cartwheel volumes give-up` if they are lost.",
+            some_of(&overview.awaited_nodes())
+        );
+        findings.push((level, reason));
+    }
     Health {
         level,
         reasons: findings.into_iter().map(|(_, reason)| reason).collect(),

@@ -24,6 +24,7 @@ mod roll_call;
 mod saving;
 mod stopping;
 mod upgrade;
+mod volumes;
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
@@ -129,6 +130,7 @@ pub fn start(
         .routes(routes!(stopping::stoppable))
         .routes(routes!(datacenters::add))
         .routes(routes!(datacenters::retire))
+        .routes(routes!(volumes::give_up))
         .routes(routes!(dismissals::draft))
         .routes(routes!(dismissals::leave))
         .routes(routes!(dismissals::remove))

@@ -181,6 +181,7 @@ impl Page {
             ("awaiting_turn", "Writes that wait at this node for their turn at a key", status.awaiting_turn as u64),
             ("writes_being_saved", "Writes that this node is saving as their home", status.writes_being_saved as u64),
             ("expiry_wait_seconds", "How long the first expired cart has been waiting to be destroyed", status.erasure_wait.as_secs()),
+            ("awaited_volumes", "Absent disks that must come back, or be given up, before any expired cart is destroyed", status.awaited_volumes as u64),
         ] {
             self.gauge(&format!("cartwheel_{name}"), help).is(value);
         }

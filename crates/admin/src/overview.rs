@@ -12,8 +12,8 @@ use cartwheel_api::http::Problem;
 use cartwheel_ring::{Layout, Member, NodeId, Phase, Ring, Role};
 
 use crate::api::{
-    Backlog, Datacenter, Health, HotKey, Level, Load, Node, Overview, Shape, State, Vitals,
-    WorkKind,
+    AwaitedVolume, Backlog, Datacenter, Health, HotKey, Level, Load, Node, Overview, Shape, State,
+    Vitals, WorkKind,
 };
 use crate::forecast::Forecast;
 use crate::report::{HOT_KEYS, Recent, Report};
@@ -55,9 +55,9 @@ pub(crate) async fn overview(With(admin): With<Arc<Admin>>) -> Result<impl IntoR
     }
     let began = Instant::now();
     let roll = admin.call_roll(Order::Report).await?;
-    let layout = admin
+    let (layout, awaited_volumes) = admin
         .handle
-        .with_node(|node, _| node.layout().clone())
+        .with_node(|node, _| (node.layout().clone(), node.awaited_volumes()))
         .await?;
     let bytes = off_thread(move || {
         let overview = summarise(
@@ -65,6 +65,7 @@ pub(crate) async fn overview(With(admin): With<Arc<Admin>>) -> Result<impl IntoR
             admin.shape(&admin.datacenters(&roll.members)),
             &layout,
             &roll,
+            awaited_volumes.iter().map(crate::volumes::shown).collect(),
             &mut gathered.forecasts,
         );
         let bytes = Bytes::from(serde_json::to_vec(&overview).expect("the overview is plain data"));
@@ -79,6 +80,7 @@ fn summarise(
     shape: Shape,
     layout: &Layout,
     roll: &Roll<Report>,
+    awaited_volumes: Vec<AwaitedVolume>,
     forecasts: &mut [Forecast],
 ) -> Overview {
     let Roll {
@@ -156,6 +158,7 @@ fn summarise(
             .collect(),
         change: crate::datacenters::under_way(ring.datacenters()),
         next_change: ring.datacenters().next_number(),
+        awaited_volumes,
         by_owners_up,
         work: work.collect(),
         hot_keys: hot_keys(reports.values()),

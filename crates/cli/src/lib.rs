@@ -27,6 +27,7 @@ mod status;
 mod text;
 mod transfer;
 mod upgrade;
+mod volumes;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -50,6 +51,8 @@ pub enum Command {
     Remove(members::Dismiss),
     /// Add a data center, or retire one, while the cluster serves
     Datacenter(datacenter::Datacenter),
+    /// Give up lost disks that keep expired carts from being destroyed
+    Volumes(volumes::Volumes),
     /// Have all replicas compare their Merkle trees now, and watch them mend
     Repair(repair::Repair),
     /// Show or change the pace of background work, on every node
@@ -78,6 +81,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Leave(args) => args.leave(),
         Command::Remove(args) => args.remove(),
         Command::Datacenter(args) => args.run(),
+        Command::Volumes(args) => args.run(),
         Command::Repair(args) => args.run(),
         Command::Pacing(args) => args.run(),
         Command::Upgrade(args) => args.run(),

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use cartwheel_causal::Timestamp;
 
-use cartwheel_ring::{Awaits, Datacenters, Key, Member, Members, NodeId, Owners, Partition, Phase};
+use cartwheel_ring::{
+    Absence, Awaits, Cause, Datacenters, Key, Member, Members, NodeId, Owners, Partition, Phase,
+};
 use smallvec::SmallVec;
 
 use crate::expiry::{self, Agreement, Asked, Clearance, Handover, Horizon, Machine, WallClock};
@@ -212,12 +214,16 @@ impl Local {
             self.read_name(stored.name.as_deref());
         }
         let me = self.reconcile_name();
+        let absence = (listed.as_ref().zip(me.as_ref()))
+            .and_then(|(listed, me)| Absence::between(listed, me))
+            .and_then(|it| self.open_absence(it));
         let may_move =
             |(listed, me): (_, &Arc<Member>)| self.settings.layout.may_move_partitions(listed, me);
         let stored_list =
             Some(stored_list).filter(|_| !listed.as_deref().zip(me.as_ref()).is_some_and(may_move));
-        self.view.merge(&self.settings.layout, me);
+        (self.view).merge(&self.settings.layout, me.into_iter().chain(absence));
         for (_, record) in self.view.members().all() {
+            self.horizon.volumes.follow(record, self.now);
             self.store.put_member(record);
         }
         self.awaits_seeds = self.view.founded && self.view.present() == [self.me];
@@ -342,9 +348,9 @@ impl Local {
 
     /// Takes in member records, moves to the ring they imply, and returns those that were news.
     pub fn accept(&mut self, records: impl IntoIterator<Item = Arc<Member>>) -> Vec<Arc<Member>> {
-        let (mut has_dc_changed, records) = (false, Vec::from_iter(records));
-        let mut may_have_moved = false;
-        for record in &records {
+        let (mut has_dc_changed, mut records) = (false, Vec::from_iter(records));
+        let (mut may_have_moved, mut absences) = (false, Vec::new());
+        for record in records.iter().filter(|it| Absence::of(it).is_none()) {
             let listed = self.view.members().get(record.id());
             let may_move =
                 |listed: &Arc<Member>| self.settings.layout.may_move_partitions(listed, record);
@@ -364,10 +370,9 @@ impl Local {
                 self.fenced_at = self.now;
                 self.horizon.doubt(self.now);
             }
-            if let Some(listed) = listed.filter(|it| expiry::changes_disk(record, it)) {
-                self.horizon.note_new_disk(listed, record, self.now);
-            }
+            absences.extend(listed.and_then(|listed| Absence::between(listed, record)));
         }
+        records.extend(absences.into_iter().filter_map(|it| self.open_absence(it)));
         if may_have_moved {
             self.partitions.drop_unconfirmed_inheritances();
         }
@@ -378,6 +383,7 @@ impl Local {
         let news = self.view.merge(&self.settings.layout, records);
         for record in &news {
             self.store.put_member(record);
+            self.horizon.volumes.follow(record, self.now);
             if record.phase.is_gone() {
                 match record.phase {
                     Phase::Left => self.peers.part_with(record.id()),
@@ -416,6 +422,17 @@ impl Local {
         }
         self.counters.member_changes += news.len() as u64;
         news
+    }
+
+    /// Gives the record for the member list, if that may have one.
+    fn open_absence(&mut self, absence: Absence) -> Option<Arc<Member>> {
+        // What a member said on one disk does not hold for the next.
+        self.horizon.forget(absence.member_id());
+        if self.settings.level >= crate::Level::V13 {
+            return Some(Arc::new(absence.record(false)));
+        }
+        self.horizon.volumes.open(absence, self.now);
+        None
     }
 
     /// Call whenever the member list has changed.
@@ -459,6 +476,7 @@ impl Local {
             View::new(&self.settings.layout, &self.settings.me.dc),
         );
         self.view.founded = later.founded;
+        self.horizon.volumes = expiry::Volumes::default();
         for (id, _) in later.members().all() {
             self.store.delete_member(id);
         }
@@ -537,8 +555,9 @@ impl Local {
     /// What this node's pongs tell of.
     pub fn news_for_expiry(&self) -> ForExpiry {
         let mut handover = self.handover();
-        // So those wait too that have not seen the disks go.
-        if let Some(handover) = handover.as_mut().filter(|_| self.awaits_volumes()) {
+        // So those wait too that have not seen the disks go. From level 13 the member list tells them.
+        let must_tell = self.settings.level < crate::Level::V13 && self.awaits_volumes();
+        if let Some(handover) = handover.as_mut().filter(|_| must_tell) {
             handover.done_before = Some(Time::default());
         }
         ForExpiry {
@@ -549,6 +568,11 @@ impl Local {
 
     fn awaits_volumes(&self) -> bool {
         self.horizon.volumes.are_awaited(self.settings.w)
+    }
+
+    pub fn awaited_volumes(&self) -> impl Iterator<Item = &Absence> {
+        let are_awaited = self.awaits_volumes();
+        (self.horizon.volumes.all()).filter(move |it| are_awaited && it.cause == Cause::Replaced)
     }
 
     /// What a sweep may destroy of a key with these owners.

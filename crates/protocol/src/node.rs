@@ -6,6 +6,7 @@ mod doors;
 mod local_reads;
 mod pairs;
 mod repair;
+mod volumes;
 mod waking;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -195,6 +196,7 @@ impl Node {
             self.background.beat(local);
             self.beat_pairs();
             self.beat_datacenters();
+            self.beat_volumes();
             // A read can end without being made, as when the disk fails.
             self.resume();
         }

@@ -55,8 +55,6 @@ pub struct Settings {
     pub pacing: Pacing,
     /// How soon what has expired is to be in no file. The sweep leaves its pace behind to keep to that.
     pub erase_within: Duration,
-    /// How long nothing is destroyed after W members have started on other disks together, unless the old ones come back.
-    pub volume_patience: Duration,
 }
 
 impl Settings {
@@ -98,7 +96,6 @@ impl Settings {
             repair_interval: Duration::from_secs(10),
             pacing: Pacing::default(),
             erase_within: Duration::from_secs(24 * 3600),
-            volume_patience: Duration::from_secs(3600),
         }
     }
 }

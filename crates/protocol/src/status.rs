@@ -89,6 +89,8 @@ pub struct Status {
     pub holds_for_others: bool,
     /// How long the first expired cart has been waiting to be destroyed.
     pub erasure_wait: Duration,
+    /// The absent disks that must come back, or be given up, before any is.
+    pub awaited_volumes: usize,
 }
 
 #[derive(Debug, Clone)]
@@ -181,6 +183,7 @@ pub(crate) fn of(
         holds_for_others: (load.short_partitions.iter())
             .any(|it| !local.partitions.of(*it).is_owner),
         erasure_wait: background.erasure_wait(local),
+        awaited_volumes: local.awaited_volumes().count(),
     };
     for partition in local.settings.layout.all_partitions() {
         let (state, rows) = (

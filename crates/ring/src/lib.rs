@@ -4,6 +4,7 @@
 //! and the [`Ring`] is a pure function of that list, so nodes that have heard the same news agree on
 //! every partition's owners with no leader to tell them.
 
+mod absence;
 mod awaits;
 mod datacenters;
 mod hashing;
@@ -15,6 +16,7 @@ mod orders;
 mod placement;
 mod ring;
 
+pub use absence::{Absence, Cause};
 pub use awaits::Awaits;
 pub use datacenters::{
     Change, Datacenters, Extra, MAX_DATACENTERS, MAX_REPLICAS, Role, Step, Terms, Verb, quorums,

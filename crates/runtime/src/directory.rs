@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cartwheel_protocol::Destination;
-use cartwheel_ring::{Change, Member, Members, NodeId};
+use cartwheel_ring::{Absence, Change, Member, Members, NodeId};
 use cartwheel_transport::{Card, Peers, To};
 use foldhash::HashMap;
 
@@ -64,6 +64,13 @@ impl Directory {
             match Change::of(member) {
                 Some(Change { verb, step, .. }) => {
                     tracing::info!(dc, ?verb, ?step, "heard of a change of data centers")
+                }
+                None if let Some((absence, is_closed)) = Absence::of(member) => {
+                    tracing::info!(
+                        member = absence.member,
+                        is_closed,
+                        "heard of an absent disk"
+                    )
                 }
                 None => tracing::info!(member = name, dc, ?phase, peer_addr, "heard of a member"),
             }

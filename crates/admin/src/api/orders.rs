@@ -31,6 +31,14 @@ pub struct Settling {
     pub unheard: Vec<String>,
 }
 
+/// An order to take absent disks for lost.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct GivingUp {
+    /// The `id` of each of the overview's `awaited_volumes`.
+    pub volumes: Vec<String>,
+}
+
 /// How fast a node takes in replay, repair and moves.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 pub struct Pacing {

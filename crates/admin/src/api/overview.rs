@@ -24,6 +24,9 @@ pub struct Overview {
     /// The number that the next order to add or retire one must have.
     #[serde(default)]
     pub next_change: u32,
+    /// No expired cart is destroyed until these are back, or given up.
+    #[serde(default)]
+    pub awaited_volumes: Vec<AwaitedVolume>,
     /// The partitions, counted by how many of their owners are up with a working disk: none first, N last.
     pub by_owners_up: Vec<usize>,
     pub work: Vec<Work>,
@@ -34,6 +37,20 @@ impl Overview {
     pub fn nodes(&self) -> impl Iterator<Item = &Node> {
         self.datacenters.iter().flat_map(|dc| &dc.nodes)
     }
+
+    /// The members whose old disks are awaited.
+    pub fn awaited_nodes(&self) -> Vec<&str> {
+        let mut nodes = Vec::from_iter(self.awaited_volumes.iter().map(|it| it.node.as_str()));
+        nodes.dedup();
+        nodes
+    }
+}
+
+/// A disk that a member has run on, and that may have the only copy of a renewal.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct AwaitedVolume {
+    pub id: String,
+    pub node: String,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]

@@ -19,6 +19,7 @@ mod restart;
 mod restore;
 mod routine;
 mod upgrade;
+mod volumes;
 
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};

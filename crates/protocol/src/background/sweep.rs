@@ -92,12 +92,12 @@ impl Sweeper {
     /// cluster. So members that are in the way are pinged in turn, one at each beat, which no member gets more of than it sends.
     pub fn beat(&mut self, local: &mut Local) {
         let (sent, agreed) = (local.now, local.agreement.time);
-        (local.horizon.volumes).give_up_after(local.settings.volume_patience, local.now);
         let news = local.news_for_expiry();
         local.hear_for_expiry(local.me, sent, Some(Asked { sent, agreed }), &news);
-        let Some(earliest) = earliest_due(local, self.sweep.as_ref()) else {
+        let earliest = earliest_due(local, self.sweep.as_ref());
+        if earliest.is_none() && local.horizon.volumes.is_empty() {
             return;
-        };
+        }
         // Deadlines that have no time yet are due at 0, and need no horizon.
         self.horizon = local.clearance(&[]).horizon.max(Timestamp(1));
         let members = local.view.present();
@@ -107,11 +107,14 @@ impl Sweeper {
             && member != local.me
             && !local.is_down(member)
             && !local.detector.is_awaited(member)
-            && (earliest < agreed || !local.horizon.can_spare(member))
+            && (earliest.is_some_and(|it| it < agreed || !local.horizon.can_spare(member))
+                || local.horizon.volumes.wait_for(member))
         {
             ping(local, member);
         }
-        if local.now >= self.by_stream.1 {
+        if let Some(earliest) = earliest
+            && local.now >= self.by_stream.1
+        {
             self.ping_past_lost_datagrams(local, earliest);
         }
     }

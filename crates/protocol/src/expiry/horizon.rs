@@ -18,11 +18,12 @@ mod model;
 use std::time::Duration;
 
 use cartwheel_causal::Timestamp;
-use cartwheel_ring::{Member, NodeId};
+use cartwheel_ring::{Absence, NodeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::volumes::Volumes;
+use crate::membership::View;
 use crate::message::Id;
 use crate::time::millis;
 use crate::{Map, Time};
@@ -111,12 +112,10 @@ impl Horizon {
         self.doubted = now;
     }
 
-    /// What a member said on one disk does not hold for the next.
-    pub fn note_new_disk(&mut self, listed: &Member, news: &Member, now: Time) {
-        let (member, disks) = (news.id(), [listed, news].map(|it| it.incarnation.disk));
-        let cleared = self.cleared(member).unwrap_or_default().sent;
-        self.volumes.note_change(member, disks, cleared, now);
-        self.forget(member);
+    /// The absences that can be closed, since other members have handed over what was on their disks.
+    pub fn review_volumes(&mut self, view: &View, w: usize) -> Vec<Absence> {
+        let cleared = |member| self.accounts.get(&member)?.cleared;
+        (self.volumes).review(view, w, |it| cleared(it).unwrap_or_default().sent)
     }
 
     pub fn forget(&mut self, member: NodeId) {

@@ -49,5 +49,5 @@ pub(crate) use self::horizon::{Asked, Clearance, Handover, Horizon};
 pub(crate) use self::lone_clock::{has_a_lone_clock, lone_birth};
 pub(crate) use self::offsets::{Estimate, Offsets};
 pub(crate) use self::verdict::{Ending, Findings, Verdict, judge};
-pub(crate) use self::volumes::changes_disk;
+pub(crate) use self::volumes::Volumes;
 pub(crate) use self::witnesses::{Witness, Witnesses};

@@ -15,7 +15,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cartwheel_ring::{Incarnation, Member, Members, NodeId, Orders, Phase};
+use cartwheel_ring::{Absence, Incarnation, Member, Members, NodeId, Orders, Phase};
 
 use super::seeds::Rota;
 use crate::local::Local;
@@ -367,9 +367,9 @@ pub(super) fn has_suffix(record: &Member) -> bool {
     record.name.contains('~')
 }
 
-/// One credential admits any number of names with a suffix. Those are for replaced processes, which are never members.
+/// One credential admits any number of names with a suffix. Those are for replaced processes and absent disks, which are never members.
 pub(super) fn is_made_up(record: &Member) -> bool {
-    has_suffix(record) && record.phase != Phase::Removed
+    has_suffix(record) && record.phase != Phase::Removed && Absence::of(record).is_none()
 }
 
 pub(super) fn is_revocation_news(members: &Members, record: &Member) -> bool {

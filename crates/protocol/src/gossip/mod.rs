@@ -676,7 +676,8 @@ impl Gossip {
         }
     }
 
-    fn accept(&mut self, local: &mut Local, records: Vec<Arc<Member>>) {
+    /// Lists the records, and passes on those that are news.
+    pub fn accept(&mut self, local: &mut Local, records: Vec<Arc<Member>>) {
         // Once a witness is listed as revoked, nobody accuses it any more, and it would seem credible.
         for record in &records {
             if is_revocation_news(local.view.members(), record) {

@@ -24,6 +24,9 @@ pub(super) struct WrongClock {
     fault: Option<usize>,
 }
 
+/// At the end of a run, the operator gives up the disks that are still awaited after this long.
+const VOLUME_PATIENCE: Duration = Duration::from_secs(70);
+
 impl Cluster {
     /// Sets the wall clock of a host's machine ahead or behind, or with 0 puts it right. No other machine's may be set in
     /// the same run.
@@ -127,7 +130,11 @@ impl Cluster {
                     .filter_map(due)
                     .any(|due| Duration::from_millis(due.0) < near)
         };
+        let operator_acts = self.now + VOLUME_PATIENCE;
         while let Some(key) = self.ledger.keys().into_iter().find(|key| is_due(self, key)) {
+            if self.now >= operator_acts {
+                self.give_up_volumes();
+            }
             assert!(self.now < until, "{key:?} is never swept");
             self.run_for(seconds(1));
             self.settle();

@@ -42,6 +42,7 @@ mod under_load;
 mod untimely_reverts;
 mod uplinks;
 mod verdict;
+mod volumes;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -414,7 +415,6 @@ impl Cluster {
             reads,
             seeds: (0..seeds).zip(0..).collect(),
             // A run waits for its sweeps, and an hour takes too long to simulate.
-            volume_patience: Duration::from_secs(70),
             cache_bytes,
             level: self.shape.level,
             max_cart_bytes,

@@ -1,7 +1,8 @@
 //! A disk that has given way to an empty one may come back, with the only copies of a renewal.
 
+use cartwheel_protocol::Level;
 use cartwheel_ring::{Key, Step, Verb};
-use cartwheel_sim::{Cluster, Host, cart, seconds};
+use cartwheel_sim::{Cluster, Host, Shape, cart, seconds};
 
 use crate::expiry::{has_mug, mug_for};
 use crate::known_issues::cluster_of;
@@ -45,6 +46,7 @@ fn mount_late(on_an_owner: bool, gap: u64, meanwhile: impl Fn(&mut Cluster, &Key
     cluster.run_for(seconds(120));
     let shown = cluster.shows(cluster.owners(&key)[0], &key);
     assert_eq!(shown, "1 mug", "a renewed cart was destroyed");
+    assert_eq!(awaited(&cluster), [0]);
     cluster.finish();
 }
 
@@ -62,17 +64,153 @@ fn owners_that_restart_wait_for_the_volumes_that_others_saw_go() {
     });
 }
 
+fn awaited(cluster: &Cluster) -> Vec<usize> {
+    let nodes = cluster.hosts().filter_map(|host| cluster.node(host));
+    let mut counts = Vec::from_iter(nodes.map(|node| node.awaited_volumes().len()));
+    counts.dedup();
+    counts
+}
+
+/// Adds a mug that expires at once, and says whether it is destroyed in the usual time.
+fn is_sweeping(cluster: &mut Cluster) -> bool {
+    let key = cart("brief");
+    let owner = cluster.owners(&key)[0];
+    mug_for(seconds(1), cluster, owner, &key);
+    cluster.run_for(seconds(12));
+    !has_mug(cluster, owner, &key)
+}
+
 #[test]
-fn carts_are_destroyed_in_the_end_if_the_volumes_never_come_back() {
+fn carts_are_destroyed_once_the_volumes_are_given_up_and_no_sooner() {
     let key = cart("k");
     let (mut cluster, holders) = renewed_in_a_cut(&key, true);
     let owner = cluster.owners(&key)[0];
     holders.into_iter().for_each(|host| cluster.wipe(host));
     cluster.heal();
-    cluster.run_for(seconds(40));
+    cluster.run_for(seconds(4000));
     assert!(has_mug(&cluster, owner, &key));
-    cluster.run_for(seconds(50));
+    assert_eq!(awaited(&cluster), [2]);
+
+    // One that misses the order must not bring the wait back.
+    let [away, _] = neighbours(&cluster, owner);
+    cluster.crash(away);
+    cluster.give_up_volumes();
+    cluster.start(away);
+    cluster.run_for(seconds(20));
     assert!(!has_mug(&cluster, owner, &key));
+    assert_eq!(awaited(&cluster), [0]);
+}
+
+#[test]
+fn a_node_that_was_away_does_not_take_two_replacements_for_one_loss() {
+    let mut cluster = cluster_of(3);
+    let [away, first, second] = [1, 4, 7];
+    for host in [first, second] {
+        cluster.crash(away);
+        cluster.wipe(host);
+        cluster.start(host);
+        cluster.run_for(seconds(20));
+    }
+    cluster.start(away);
+    cluster.run_for(seconds(20));
+    assert_eq!(awaited(&cluster), [0]);
+    assert!(is_sweeping(&mut cluster));
+}
+
+#[test]
+fn replacements_day_after_day_hold_up_no_sweep_although_some_node_is_always_down() {
+    let mut cluster = cluster_of(3);
+    for day in 0..9 {
+        let (down, dead) = (day, (day + 4) % 9);
+        cluster.crash(down);
+        cluster.crash(dead);
+        cluster.run_for(seconds(10));
+        cluster.wipe(dead);
+        cluster.start(dead);
+        cluster.run_for(seconds(20));
+        cluster.crash((day + 1) % 9);
+        cluster.start(down);
+        cluster.run_for(seconds(20));
+        assert_eq!(awaited(&cluster), [0], "day {day}");
+    }
+    heal(&mut cluster);
+    assert!(is_sweeping(&mut cluster));
+}
+
+#[test]
+fn a_renewal_holds_if_one_of_its_nodes_is_removed_and_the_other_is_mounted_late() {
+    let key = cart("k");
+    let (mut cluster, [late, removed]) = renewed_in_a_cut(&key, false);
+    let (owner, disk) = (cluster.owners(&key)[0], cluster.snapshot(late));
+    cluster.wipe(late);
+    assert!(cluster.remove(removed, owner));
+    cluster.mend_all();
+    cluster.run_for(seconds(20));
+    cluster.start(late);
+    cluster.run_for(seconds(90));
+    cluster.roll_back(disk);
+    cluster.start(late);
+    heal(&mut cluster);
+    let shown = cluster.shows(owner, &key);
+    assert_eq!(shown, "1 mug", "a renewed cart was destroyed");
+    assert!(is_sweeping(&mut cluster));
+}
+
+#[test]
+fn members_that_are_removed_together_leave_nothing_to_wait_for() {
+    let mut cluster = cluster_of(3);
+    [4, 7].into_iter().for_each(|host| cluster.crash(host));
+    [4, 7]
+        .into_iter()
+        .for_each(|host| assert!(cluster.remove(host, 0)));
+    heal(&mut cluster);
+    cluster.wipe(1);
+    heal(&mut cluster);
+    assert!(is_sweeping(&mut cluster));
+}
+
+/// They were replaced long ago, and the disks that hold the renewal are the ones that are now missing.
+#[test]
+fn disks_from_before_a_replacement_are_not_taken_for_the_awaited_ones() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let holders = neighbours(&cluster, cluster.owners(&key)[2]);
+    let ancient = holders.map(|host| cluster.snapshot(host));
+    for host in holders {
+        cluster.wipe(host);
+        heal(&mut cluster);
+    }
+    holders.into_iter().for_each(|host| cluster.crash(host));
+    ancient.into_iter().for_each(|disk| cluster.roll_back(disk));
+    heal(&mut cluster);
+    assert_eq!(awaited(&cluster), [2]);
+}
+
+#[test]
+fn volumes_that_went_before_an_upgrade_was_finished_are_awaited_before_and_after() {
+    let shape = Shape {
+        level: Level::V12,
+        ..Shape::default()
+    };
+    for comes_back_first in [true, false] {
+        let (key, mut cluster) = (cart("k"), Cluster::settled(shape.clone(), 0));
+        let holders = neighbours(&cluster, cluster.owners(&key)[2]);
+        let disks = holders.map(|host| cluster.snapshot(host));
+        holders.into_iter().for_each(|host| cluster.wipe(host));
+        heal(&mut cluster);
+        assert!(!is_sweeping(&mut cluster));
+        let listed = cluster.node(0).unwrap().members().all().count();
+        assert_eq!(listed, 9, "the last release cannot list an absence");
+        if !comes_back_first {
+            cluster.finish_upgrade();
+            cluster.run_for(seconds(1));
+            cluster.hosts().for_each(|host| cluster.restart(host));
+            heal(&mut cluster);
+            assert_eq!(awaited(&cluster), [2]);
+        }
+        disks.into_iter().for_each(|disk| cluster.roll_back(disk));
+        heal(&mut cluster);
+        assert!(is_sweeping(&mut cluster));
+    }
 }
 
 #[test]
@@ -90,22 +228,16 @@ fn disks_that_are_replaced_one_at_a_time_hold_up_no_sweep() {
     cluster.finish();
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_renewal_holds_however_late_both_its_volumes_come_back() {
+    mount_late(true, 0, |cluster, _| cluster.run_for(seconds(90)));
+}
 
-    #[test]
-    #[should_panic = "a renewed cart was destroyed"]
-    fn a_renewal_holds_however_late_both_its_volumes_come_back() {
-        mount_late(true, 0, |cluster, _| cluster.run_for(seconds(90)));
-    }
-
-    #[test]
-    #[should_panic = "a renewed cart was destroyed"]
-    fn a_renewal_holds_although_every_node_restarts_while_both_its_volumes_are_away() {
-        mount_late(true, 0, |cluster, _| {
-            cluster.hosts().for_each(|host| cluster.restart(host));
-        });
-    }
+#[test]
+fn a_renewal_holds_although_every_node_restarts_while_both_its_volumes_are_away() {
+    mount_late(true, 0, |cluster, _| {
+        cluster.hosts().for_each(|host| cluster.restart(host));
+    });
 }
 
 #[test]
