@@ -1,6 +1,6 @@
 # Telling a slow link from a cut
 
-*2027-01-08. Status: current. It follows [finding held writes](finding-held-writes.md#slow-links).*
+*2027-01-08. Status: the proof holds, and the four calls are replaced by [presumed round trips](presumed-round-trips.md). It follows [finding held writes](finding-held-writes.md#slow-links).*
 
 **Decision.** In a cluster of up to 25 members, a ping that goes unanswered for 0.4 s has every link timed, by four calls that are never repeated. A link that turns very slow then passes for a cut for about one round trip, where it did for two.
 No store can do much better, and none can see past a link that drops everything.

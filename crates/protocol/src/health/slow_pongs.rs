@@ -61,3 +61,35 @@ impl SlowPongs {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::time::millis;
+
+    fn at(time: u64) -> Time {
+        Time::default() + millis(time)
+    }
+
+    #[test]
+    fn one_slow_pong_speaks_for_its_link_and_a_second_for_all() {
+        let mut pongs = SlowPongs::default();
+        let mut hear = |node, asked| {
+            pongs.note(NodeId(node), at(asked), at(asked + 4000), true);
+            let slowdown = pongs.take(at(asked + 4100), |_, _| true).unwrap();
+            (slowdown.round_trip, slowdown.only)
+        };
+        assert_eq!(hear(1, 0), (millis(4000), Some(NodeId(1))));
+        assert_eq!(hear(2, 300), (millis(4000), None));
+        assert_eq!(hear(3, 60_000), (millis(4000), Some(NodeId(3))));
+    }
+
+    #[test]
+    fn a_peer_that_was_paused_is_not_taken_for_far() {
+        let mut pongs = SlowPongs::default();
+        pongs.note(NodeId(1), at(0), at(4000), true);
+        assert_eq!(pongs.take(at(4000), |_, _| true), None);
+        pongs.note(NodeId(1), at(3700), at(4001), false);
+        assert_eq!(pongs.take(at(4200), |_, _| true), None);
+    }
+}

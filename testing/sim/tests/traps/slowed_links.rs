@@ -103,6 +103,16 @@ fn links_of_a_large_cluster_that_turn_very_slow_hide_writes_for_one_round_trip_a
     assert_found_after_one_round_trip(12);
 }
 
+/// The members whose pongs show the change are few, and are not those that read the key.
+#[test]
+fn slow_pongs_from_a_few_of_many_members_speak_for_all_their_links() {
+    let round_trip = seconds(8);
+    assert!(
+        !misses_a_write(40, Slowed::Holders, round_trip, round_trip),
+        "the read missed a saved write"
+    );
+}
+
 /// Their pongs come late, as if from behind slow links, just as the writer's data center is cut off from the third.
 #[test]
 fn members_that_were_only_paused_make_no_degraded_write_late() {
