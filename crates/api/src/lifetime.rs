@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cartwheel_commands::Now;
-use cartwheel_protocol::{ExpiresIn, Found, Renewed, Saved, Write};
+use cartwheel_protocol::{Found, Renewed, Saved, StillWanted, Write};
 use cartwheel_runtime::clock;
 
 use crate::limits::Client;
@@ -35,10 +35,9 @@ pub async fn write_with_lifetime(
     lifetime: Duration,
 ) -> Result<(Saved, Option<i64>), Failure> {
     let asker = client.clone();
-    write.expires_in = Some(ExpiresIn {
-        lifetime,
-        is_still_wanted: Arc::new(move |cart| asker.ensure_present(cart).is_ok()),
-    });
+    let is_present = move |cart: &_| asker.ensure_present(cart).is_ok();
+    write.expires_in = Some(lifetime);
+    write.is_still_wanted = Some(StillWanted(Arc::new(is_present)));
     let saved = store.write(client, write).await?;
     if saved.renewed == Some(Renewed::Late) {
         return Err(Failure::RenewedLate);

@@ -103,6 +103,9 @@ pub struct Renewal {
 }
 
 impl Renewal {
+    /// None needs a second owner so soon after the last. Any deadline that lasts longer then has a renewal within its time.
+    const FRESH: Duration = Duration::from_millis(100);
+
     /// For a write with this stamp. There is none unless it simply lengthens the life of a cart, which the write may begin.
     pub fn of(copy: &Row, stamp: Stamp, lifetime: Duration, makes_a_line: bool) -> Option<Self> {
         let (now, end) = (stamp.made, later(stamp.made, lifetime));
@@ -150,6 +153,25 @@ impl Renewal {
             running: Row::killing(running.iter().map(|(dots, _)| *dots)),
             old_end,
         })
+    }
+
+    /// Whether a delta's renewals must wait for a second owner, since its home's `copy` may lack a shorter deadline that has passed.
+    pub fn needs_a_second(copy: &Row, delta: &Row) -> bool {
+        let last = Lifetime::all_in(copy).filter_map(|(_, it)| it.given).max();
+        let first = Lifetime::all_in(delta).filter_map(|(_, it)| it.given).min();
+        last.is_none_or(|last| first > Some(later(last, Self::FRESH)))
+    }
+
+    /// Whether `copy` has replaced all the deadlines that a delta renews, with one that had passed by then.
+    pub fn is_too_late(copy: &Row, delta: &Row) -> bool {
+        let deadlines = delta.only_fields([DEADLINE].into_iter());
+        let replaced = deadlines.ended().without(&deadlines.dead());
+        let is_late =
+            |own: Lifetime| Timeline::at(copy, own.born_before).last_end() >= Some(own.since);
+        !replaced.is_empty()
+            && !copy.live_spans().any(|it| replaced.has_seen_any(it))
+            && replaced.spans().all(|it| copy.has_seen(it))
+            && Lifetime::all_in(delta).any(|(dots, own)| !copy.has_seen(dots) && is_late(own))
     }
 
     /// The change that stands in a plan until its home has made the offer.

@@ -82,6 +82,10 @@ counters! {
     writes_amended,
     /// Deadlines that were saved with no read
     renewals_without_reads,
+    /// Deadlines that made no read, and were turned back by an owner at which their cart had expired
+    renewals_turned_back,
+    /// Writes with a deadline that were dropped as they got their dots, because their client had gone
+    writes_withdrawn,
     /// Reads that sent nothing of their own, because they went with another of the same key
     shared_reads,
     /// Reads that found more than their client had set memory aside for, and were made again

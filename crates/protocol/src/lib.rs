@@ -90,8 +90,8 @@ pub use output::{Destination, Output, Traffic};
 pub use pairs::Voucher;
 pub use report::why_no_number;
 pub use request::{
-    Attempts, Edit, ExpiresIn, Found, Inspected, Laggards, Read, Refusal, Renewed, Reply, Request,
-    Saved, Source, Ticket, Write,
+    Attempts, Edit, Found, Inspected, Laggards, Read, Refusal, Renewed, Reply, Request, Saved,
+    Source, StillWanted, Ticket, Write,
 };
 pub use settings::{
     DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES, NotedW, Pacing, Reads, Settings, quorums,

@@ -133,7 +133,10 @@ pub struct Write {
     /// Gives the cart a deadline so long after the write, with no read. It must have no context and no idempotency key, and may have no changes.
     pub lifetime: Option<Duration>,
     /// The same for any write to a cart that has no `lifetime` or `turn`, from a read that the node makes.
-    pub expires_in: Option<ExpiresIn>,
+    /// No node stores the changes without it, and a retry of the write gives no other.
+    pub expires_in: Option<Duration>,
+    /// Asked before a deadline is saved: after any read for `expires_in`, and again as its dots come.
+    pub is_still_wanted: Option<StillWanted>,
     /// The driver fills it in, if the write [assigns](Self::assigns) anything and its client has left it at 0.
     pub timestamp: Timestamp,
 }
@@ -155,6 +158,7 @@ impl Write {
             empties: false,
             lifetime: None,
             expires_in: None,
+            is_still_wanted: None,
             timestamp: Timestamp::default(),
         }
     }
@@ -170,17 +174,13 @@ impl Write {
     }
 }
 
-/// Gives a write's cart a deadline. No node stores the changes without it, and a retry of the write gives no other.
+/// Says whether a write's client is still there, given the cart that was read for it. Once it has given up, that may be a later one.
 #[derive(Clone)]
-pub struct ExpiresIn {
-    pub lifetime: Duration,
-    /// Asked between the read and the write, with the cart that was read. Once the client has given up, that may be a later one.
-    pub is_still_wanted: Arc<dyn Fn(&Row) -> bool + Send + Sync>,
-}
+pub struct StillWanted(pub Arc<dyn Fn(&Row) -> bool + Send + Sync>);
 
-impl fmt::Debug for ExpiresIn {
+impl fmt::Debug for StillWanted {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.lifetime.fmt(f)
+        f.debug_struct("StillWanted").finish_non_exhaustive()
     }
 }
 
@@ -398,11 +398,11 @@ pub enum Refusal {
     /// The same.
     #[error("increment or decrement would overflow")]
     Overflow,
-    /// Nothing was written. Only a write with a [lifetime](Write::lifetime) is refused so, or one with an [`ExpiresIn`] and an
+    /// Nothing was written. Only a write with a [lifetime](Write::lifetime) is refused so, or one with an [`expires_in`](Write::expires_in) and an
     /// idempotency key, if an attempt at it may save the deadline apart.
     #[error("this deadline can be given only after a read")]
     NeedsARead,
-    /// Nothing was written. Only a write with an [`ExpiresIn`] is refused so.
+    /// Nothing was written. Only a write that is [no longer wanted](Write::is_still_wanted) is refused so.
     #[error(
         "nothing was written, because the connection may have been closed or half closed; send the write again, and keep it open"
     )]

@@ -1,4 +1,4 @@
-//! The deadline that a write [gives its cart](ExpiresIn), in the same delta as its changes.
+//! The deadline that a write [gives its cart](crate::Write::expires_in), in the same delta as its changes.
 //!
 //! The changes go by their client's context, and the deadline by a [look](super::looking). It is for what the write leaves of
 //! the cart that this showed, and for the write's own lines. A retry that finds its first attempt saves the stored deadlines again.
@@ -10,11 +10,11 @@ use cartwheel_causal::{Allocation, Change, Context, Need, Plan, Row, Stamp, Time
 
 use super::stamping::Instant;
 use crate::expiry::{self, Clocks, DEADLINE, Deadline, Moment};
-use crate::{ExpiresIn, Found, Time};
+use crate::{Found, Time};
 
 #[derive(Clone)]
 pub(super) struct Renewing {
-    pub asked: ExpiresIn,
+    pub lifetime: Duration,
     /// It assigns the deadline.
     plan: Plan,
     /// That of the look, if the deadline replaces those which it showed.
@@ -42,7 +42,7 @@ pub(super) struct Changes<'a> {
 
 impl Renewing {
     /// With no look it replaces no deadline, and so can only lengthen the cart's life. `agreed` had truly come when it began.
-    pub fn blind(asked: ExpiresIn, agreed: Timestamp) -> Self {
+    pub fn blind(lifetime: Duration, agreed: Timestamp) -> Self {
         let mut moment = Moment::at(Some(Clocks {
             earliest: agreed,
             latest: agreed,
@@ -50,8 +50,8 @@ impl Renewing {
         }));
         moment.may_lack_the_cart = true;
         Self {
-            plan: assigning(&moment, asked.lifetime),
-            asked,
+            plan: assigning(&moment, lifetime),
+            lifetime,
             context: None,
             dropped: Row::default(),
             shown: Arc::default(),
@@ -65,7 +65,7 @@ impl Renewing {
 
     /// Works the deadline out from a look. Says whether the write finds the cart empty, or empties it.
     pub fn go_by(&mut self, found: &Found, changes: Changes, came: Instant) -> bool {
-        let (cart, lifetime) = (&*found.decoded, self.asked.lifetime);
+        let (cart, lifetime) = (&*found.decoded, self.lifetime);
         (self.shown, self.is_degraded) = (found.decoded.clone(), found.degraded);
         let lines = expiry::dots_of_lines(cart);
         let left = lines.without(changes.ends_first);

@@ -7,7 +7,7 @@ use cartwheel_causal::{Allocation, Context, Plan, Row, Stamp, Timestamp};
 use crate::expiry::{self, RENEWAL_GRACE, Renewal, Review, is_expiry_field};
 use crate::idempotency::KeyedRequest;
 use crate::serve::{Findings, Occasion, Stamped};
-use crate::{Renewed, Time};
+use crate::{DEADLINE, Renewed, Time};
 
 /// A moment at the entry, by its best guess at the time, and on the clock that counts pauses.
 #[derive(Clone, Copy, Default)]
@@ -30,6 +30,8 @@ pub(super) struct Stamping {
     cleared: Row,
     empties: bool,
     is_reviewed: bool,
+    /// An owner has turned its renewal back.
+    is_too_late: bool,
     /// The records that a correction has ended. They are no part of what the client wrote.
     ended: Row,
     /// The flags that go beside its delta until its review, and so need no round of their own.
@@ -150,6 +152,18 @@ impl Stamping {
         self.stamped.as_ref()?.renewal.as_deref()
     }
 
+    /// Whether it renews a deadline on the word of its home's copy alone.
+    pub fn needs_a_second(&self) -> bool {
+        !(self.is_reviewed || self.is_too_late)
+            && self.renewal().is_some_and(|it| it.old_end.is_some())
+    }
+
+    /// Ends the deadline of such a write. A read is to give it another.
+    pub fn void_renewal(&mut self, delta: &mut Row) {
+        self.is_too_late = true;
+        *delta = delta.merge(&Row::killing(delta.assignments(DEADLINE).map(|it| it.0)));
+    }
+
     pub fn delta(&self, plan: &Plan, context: Option<&Context>, allocation: &Allocation) -> Row {
         // If any deadline may have passed, a clear spares them all, and its review drops those that have not.
         let latest = match self.came.is_sure {
@@ -246,7 +260,7 @@ impl Stamping {
         };
         self.renewed = self.renewal().map(|renewal| match renewal.old_end {
             Some(end) if is_long_past(end) => Renewed::Late,
-            _ if correction.needs_a_read => Renewed::InDoubt,
+            _ if correction.needs_a_read || self.is_too_late => Renewed::InDoubt,
             _ => Renewed::InTime,
         });
         if let Some(stamp) = correction.stamp {

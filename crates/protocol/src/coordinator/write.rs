@@ -110,13 +110,15 @@ impl Writing {
                 return Progress::Done;
             }
             serve::Reply::Moved(spared) if self.errand.was_saving(home, tag) => {
-                let progress = self.end(local, desk);
-                let mut again = std::mem::take(&mut self.convoy.riders);
-                (again.iter_mut()).for_each(|it| it.spare_moved(&spared.dead()));
-                local.counters.writes_amended += again.len() as u64;
-                let Convoy { route, since, .. } = &self.convoy;
-                (desk.write_convoys).send_again(local.now, route, *since, again);
-                return progress;
+                (self.convoy.riders.iter_mut()).for_each(|it| it.spare_moved(&spared.dead()));
+                local.counters.writes_amended += self.convoy.riders.len() as u64;
+                return self.go_round_again(local, desk);
+            }
+            serve::Reply::TooLate if self.errand.was_saving(home, tag) => {
+                for writer in &mut self.convoy.riders {
+                    local.counters.renewals_turned_back += u64::from(writer.void_renewal());
+                }
+                return self.go_round_again(local, desk);
             }
             serve::Reply::NotTheKeeper => {
                 self.errand.turned_back(&mut local.turn(), home, tag);
@@ -173,7 +175,7 @@ impl Writing {
                     let is_cut_off = writers::is_cut_off(local, route);
                     riders.iter_mut().for_each(|it| it.flag_early(is_cut_off));
                 }
-                let delta = writers::pack(&route.key, riders);
+                let delta = writers::pack(&route.key, local.settings.level, riders);
                 let (bytes, reported) = (delta.bytes(), writers::fields_to_report(riders));
                 (
                     Save {
@@ -241,6 +243,15 @@ impl Writing {
         Errand::prepare(&mut local.turn(), &route.key, route.w, self.convoy.since);
         desk.wake.by(until);
         Some(Progress::UnderWay)
+    }
+
+    /// For writers whose delta has been turned back, and changed.
+    fn go_round_again(&mut self, local: &mut Local, desk: &mut Desk) -> Progress {
+        let progress = self.end(local, desk);
+        let again = std::mem::take(&mut self.convoy.riders);
+        let Convoy { route, since, .. } = &self.convoy;
+        (desk.write_convoys).send_again(local.now, route, *since, again);
+        progress
     }
 
     fn refuse(&mut self, local: &mut Local, desk: &mut Desk) -> Progress {
@@ -318,6 +329,10 @@ impl Writing {
         for mut writer in std::mem::take(&mut self.convoy.riders) {
             let stamped = writer.needs_dots().then(|| stamps.next()?).flatten();
             match writer.needs_dots().then(|| grants.next()).flatten() {
+                Some(Grant::Dots(allocation, None)) if writer.is_unwanted() => {
+                    local.counters.writes_withdrawn += 1;
+                    self.convoy.riders.push(writer.withdrawn(&allocation));
+                }
                 Some(Grant::Dots(allocation, receipt)) => {
                     writer.take_dots(allocation, receipt, stamped, issuers_dead.clone());
                     self.convoy.riders.push(writer);
@@ -451,6 +466,10 @@ impl Writing {
         let (mut again, mut adds, mut in_turn) = (SmallVec::new(), Vec::new(), 0);
         for mut writer in convoy.riders.drain(..).rev() {
             let told = reports.pop();
+            if writer.is_withdrawn {
+                local.reply(writer.ticket, Reply::Refused(Refusal::Unwanted));
+                continue;
+            }
             writer.saved_by = Some(home);
             writer.doubt_dead(&findings.not_dead);
             let (ticket, wants_report) = (writer.ticket, writer.report);

@@ -21,11 +21,11 @@ use crate::idempotency::lifetime::{self, Earlier};
 use crate::idempotency::{self, KeyedRequest, Receipt, Receipts};
 use crate::local::Local;
 use crate::message::Id;
-use crate::serve::{Claim, Delta, Findings, Stamped, Standing, Untaken, Wanted};
+use crate::serve::{Checks, Claim, Delta, Findings, Stamped, Standing, Untaken, Wanted};
 use crate::store::Parcel;
 use crate::{
-    Attempts, DEADLINE, Edit, Found, Laggards, Level, Refusal, Renewed, Reply, Saved, Ticket, Time,
-    Write, expiry,
+    Attempts, DEADLINE, Edit, Found, Laggards, Level, Refusal, Renewed, Reply, Saved, StillWanted,
+    Ticket, Time, Write, expiry,
 };
 
 pub(super) type WriteConvoys = Convoys<Destination, Writer>;
@@ -75,6 +75,10 @@ pub(super) struct Writer {
     /// That of its changes. Empty until it has its dots.
     pub delta: Row,
     renewing: Option<Box<Renewing>>,
+    /// If it gives a deadline.
+    is_still_wanted: Option<StillWanted>,
+    /// Its delta only ends the dots that it was offered.
+    pub is_withdrawn: bool,
     /// It is a removal that may take a line's details.
     is_for_details: bool,
     /// What it goes back to if it is overtaken, if its turn follows from a look.
@@ -121,6 +125,7 @@ impl Writer {
             turn,
             lifetime,
             expires_in,
+            is_still_wanted,
             empties,
             ..
         } = write;
@@ -149,7 +154,8 @@ impl Writer {
         let is_for_details =
             may_be_outdated && (context.as_ref()).is_some_and(|it| plan.may_remove_details(it));
         // A sweep counts on every saved renewal being on the cluster's W nodes.
-        let w = match plan.assigned(DEADLINE).is_some() || expires_in.is_some() {
+        let gives_a_deadline = plan.assigned(DEADLINE).is_some() || expires_in.is_some();
+        let w = match gives_a_deadline {
             true => w.max(Some(local.settings.w)),
             false => w,
         };
@@ -168,6 +174,7 @@ impl Writer {
         }
         writer.expect_its_cause();
         writer.takes_turn = takes_turn;
+        writer.is_still_wanted = is_still_wanted.filter(|_| gives_a_deadline);
         writer.may_follow_a_merge = may_be_outdated && !writer.plan.clears();
         if let Some(turn) = turn {
             writer.take_turn(local, turn);
@@ -249,6 +256,8 @@ impl Writer {
             },
             delta: Row::default(),
             renewing,
+            is_still_wanted: None,
+            is_withdrawn: false,
             is_for_details: false,
             before_its_look: None,
             issuers_dead: None,
@@ -298,7 +307,7 @@ impl Writer {
     pub fn go_by(&mut self, found: Option<&Found>) -> Result<bool, Refusal> {
         let nothing = Row::default();
         let cart = found.map_or(&nothing, |it| &it.decoded);
-        if (self.renewing.as_ref()).is_some_and(|it| !(it.asked.is_still_wanted)(cart)) {
+        if (self.is_still_wanted.as_ref()).is_some_and(|it| !it.0(cart)) {
             return Err(Refusal::Unwanted);
         }
         let Some(found) = found else {
@@ -352,7 +361,7 @@ impl Writer {
     fn marked_timestamp(&self) -> Timestamp {
         let timestamp = self.allocation.timestamp;
         match self.request.and(self.renewing.as_ref()) {
-            Some(renewing) => lifetime::marked(timestamp, renewing.asked.lifetime),
+            Some(renewing) => lifetime::marked(timestamp, renewing.lifetime),
             None => timestamp,
         }
     }
@@ -431,6 +440,33 @@ impl Writer {
 
     pub fn can_use(&self, allocation: &Allocation, receipt: Option<Dot>) -> bool {
         allocation.meets(&self.needs) && receipt.is_none_or(|it| it.counter < Span::LIMIT)
+    }
+
+    /// Whether it gives a deadline, and its client has gone. The key may since have been deleted by a command that could not see it,
+    /// and the next cart would get that deadline. A write with an idempotency key is expected at any time until it is answered.
+    pub fn is_unwanted(&self) -> bool {
+        self.request.is_none()
+            && (self.is_still_wanted.as_ref()).is_some_and(|it| !it.0(&Row::default()))
+    }
+
+    /// What goes on in its place, so that its turn ends and its dots leave no gap.
+    pub fn withdrawn(self, allocation: &Allocation) -> Self {
+        let (plan, stamping) = Default::default();
+        Self {
+            delta: Row::killing(allocation.spans.iter().copied()),
+            is_withdrawn: true,
+            takes_turn: self.takes_turn,
+            turn: self.turn,
+            before_its_look: self.before_its_look,
+            ..Self::new(
+                self.ticket,
+                plan,
+                None,
+                allocation.timestamp,
+                stamping,
+                None,
+            )
+        }
     }
 
     /// Takes dots that it [can use](Self::can_use), and makes its delta.
@@ -566,6 +602,16 @@ impl Writer {
         }
     }
 
+    /// Gets ready to go round again, since a renewal that shared its delta has come too late. Says whether it had one itself.
+    pub fn void_renewal(&mut self) -> bool {
+        self.turn = None;
+        let has_one = self.stamping.needs_a_second();
+        if has_one {
+            self.stamping.void_renewal(&mut self.delta);
+        }
+        has_one
+    }
+
     pub fn saved(
         self,
         known: Option<&Arc<Row>>,
@@ -672,7 +718,7 @@ pub(super) fn fields_to_report(writers: &[Writer]) -> SmallVec<[Field; 1]> {
 }
 
 /// Merges the deltas of writers who all have their dots.
-pub(super) fn pack(key: &Key, writers: &[Writer]) -> Delta {
+pub(super) fn pack(key: &Key, level: Level, writers: &[Writer]) -> Delta {
     let flags = (writers.iter()).filter_map(|it| it.stamping.early_flags.as_deref());
     let causes = writers.iter().filter_map(|it| it.causes.as_deref());
     let delta = Row::merge_all(
@@ -704,7 +750,11 @@ pub(super) fn pack(key: &Key, writers: &[Writer]) -> Delta {
     let add_news = |all: Row, dead: &Arc<Row>| all.merge(&dead.without(&delta.dead()));
     Delta {
         issuers_dead: issuers.into_iter().fold(Row::default(), add_news),
-        may_follow_a_merge: writers.iter().any(|it| it.may_follow_a_merge),
+        checks: Checks {
+            may_follow_a_merge: writers.iter().any(|it| it.may_follow_a_merge),
+            needs_a_second: level >= Level::V13
+                && writers.iter().any(|it| it.stamping.needs_a_second()),
+        },
         parcel: Parcel {
             key: key.clone(),
             row: delta.encode().into(),

@@ -1,4 +1,4 @@
-//! The receipt of a write that [gives its cart a deadline](crate::ExpiresIn).
+//! The receipt of a write that [gives its cart a deadline](crate::Write::expires_in).
 //!
 //! Its last span is the deadline's dot, so twin deadlines end together as twin lines do. The lifetime is no part of the
 //! fingerprint, since an attempt that saved its deadline apart is still a twin. It is a **mark** in the top two bytes of the

@@ -197,6 +197,8 @@ pub(crate) enum Reply {
     Unable,
     /// The home gives no turns at this key under its ring, and has done nothing.
     NotTheKeeper,
+    /// An owner has said [`CopyNews::TooLate`], and the home has given the delta up.
+    TooLate,
 }
 
 /// How a write ended, as a home that offered it dots is told.
@@ -335,8 +337,32 @@ pub(crate) struct Delta {
     pub parcel: Parcel,
     /// The dots that the writers' contexts are to take from their home as dead, beyond the delta's own.
     pub issuers_dead: Row,
+    pub checks: Checks,
+}
+
+/// What replicas are to check before they store a delta. It takes the byte that was the first flag's alone.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(from = "u8", into = "u8")]
+pub(crate) struct Checks {
     /// Some writer's context may be from before a merge.
     pub may_follow_a_merge: bool,
+    /// It renews a deadline on the word of one copy, and its home stores it only once a second owner has.
+    pub needs_a_second: bool,
+}
+
+impl From<u8> for Checks {
+    fn from(flags: u8) -> Self {
+        Self {
+            may_follow_a_merge: flags & 1 != 0,
+            needs_a_second: flags & 2 != 0,
+        }
+    }
+}
+
+impl From<Checks> for u8 {
+    fn from(it: Checks) -> Self {
+        Self::from(it.may_follow_a_merge) | Self::from(it.needs_a_second) << 1
+    }
 }
 
 impl Delta {
@@ -455,6 +481,9 @@ pub(crate) enum CopyNews {
     /// It ends lines that a merge has moved, and is stored only with these dots, which [spare](cartwheel_causal::Moves::sparing) them.
     /// Only its entry can add those, since only that knows that the write was not answered before the merge.
     Moved(Box<Row>),
+    /// It [needs a second](Checks::needs_a_second), and has not been stored: the cart had expired here by the time of its renewal.
+    /// Only its entry can void that, since only that knows that no other home has saved it.
+    TooLate,
 }
 
 impl CopyNews {
@@ -462,7 +491,9 @@ impl CopyNews {
         match self {
             Self::Merged(word) => Some(word),
             Self::Stored(stored) => Some(&stored.acknowledgement),
-            Self::Announced | Self::Rejected | Self::Moved(_) | Self::Unable => None,
+            Self::Announced | Self::Rejected | Self::Moved(_) | Self::TooLate | Self::Unable => {
+                None
+            }
         }
     }
 }

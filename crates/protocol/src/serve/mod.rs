@@ -182,7 +182,7 @@ impl Serve {
     }
 
     fn line_up(&mut self, turn: &mut Turn, asker: (NodeId, Tag), step: Step) {
-        if let Some(step) = self.turns.admit(turn, asker, step) {
+        if let Some(step) = self.turns.admit(turn, &self.saving, asker, step) {
             self.take_step(turn, asker, step);
         }
     }
@@ -211,7 +211,10 @@ impl Serve {
         self.follow_disk(turn);
         // A delta is merged or parked as the node takes its own `Store`, and this is called again after that.
         if self.batches.is_empty() && turn.peers.is_quiet() {
-            for (asker, step) in self.turns.take_next(turn, &self.numbering, &self.replica) {
+            for (asker, step) in
+                self.turns
+                    .take_next(turn, &self.numbering, &self.saving, &self.replica)
+            {
                 self.take_step(turn, asker, step);
             }
         }

@@ -362,26 +362,44 @@ fn two_adds_through_an_owner_that_missed_the_cart_expire_with_it() {
     );
 }
 
-mod known_issues {
-    use super::*;
+/// The last of the owners has missed a shorter deadline for a mug, which has passed.
+fn with_a_missed_expiry(key: &Key) -> (Cluster, [Host; 3]) {
+    let (mut cluster, [a, b, c]) = nine(key);
+    cluster.run_for(seconds(2));
+    mug_for(seconds(10), &mut cluster, a, key);
+    lag(&mut cluster, c);
+    give_deadline(&mut cluster, a, key, millis(100));
+    cluster.run_for(millis(200));
+    (cluster, [a, b, c])
+}
 
-    /// The entry crashes before it can take the renewal back.
-    #[test]
-    #[should_panic = "the mug is back"]
-    fn an_unanswered_renewal_through_an_owner_that_missed_an_expiry_brings_no_line_back() {
+/// The entry crashes as soon as the home has stored its write.
+#[test]
+fn an_unanswered_renewal_through_an_owner_that_missed_an_expiry_brings_no_line_back() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = with_a_missed_expiry(&key);
+    let [entry, _] = neighbours(&cluster, c);
+    cluster.begin_unrecorded(entry, renewal(&key, Some("pen"), seconds(20)));
+    assert!(cluster.run_until(seconds(1), |it| it.stored(c, &key).has_line(b"pen")));
+    cluster.crash(entry);
+    cluster.release();
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.shows(a, &key), "1 pen", "the mug is back");
+}
+
+#[test]
+fn such_a_renewal_brings_no_line_back_whenever_it_is_read_or_its_home_crashes() {
+    for (crashes, moment) in (0..2 * 30).map(|it| (it % 2 == 0, millis(it / 2 * 2))) {
         let key = cart("k");
-        let (mut cluster, [a, _, c]) = nine(&key);
-        cluster.run_for(seconds(2));
-        mug_for(seconds(10), &mut cluster, a, &key);
-        lag(&mut cluster, c);
-        give_deadline(&mut cluster, a, &key, millis(100));
-        cluster.run_for(millis(200));
-        let [entry, _] = neighbours(&cluster, c);
-        cluster.begin_unrecorded(entry, renewal(&key, Some("pen"), seconds(20)));
-        assert!(cluster.run_until(seconds(1), |it| it.stored(c, &key).has_line(b"pen")));
-        cluster.crash(entry);
-        cluster.release();
-        cluster.run_for(seconds(1));
-        assert_eq!(cluster.shows(a, &key), "1 pen", "the mug is back");
+        let (mut cluster, [a, _, c]) = with_a_missed_expiry(&key);
+        cluster.begin_unrecorded(c, renewal(&key, Some("pen"), seconds(20)));
+        cluster.run_for(moment);
+        if crashes {
+            cluster.restart(c);
+            cluster.release();
+            cluster.run_for(seconds(5));
+        }
+        let shown = cluster.shows(if crashes { a } else { c }, &key);
+        assert!(!shown.contains("mug"), "{moment:?}: {shown}");
     }
 }

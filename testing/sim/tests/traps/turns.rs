@@ -17,6 +17,7 @@ mod delays;
 mod handover;
 mod leaver;
 mod no_keeper;
+mod renewals;
 
 use self::Order::{Add, Delete, Expire, Get, Length, Remove, Set, SetIfAbsent};
 
@@ -130,6 +131,8 @@ struct Shop {
     is_changing: bool,
     /// An add may be told no quantity. Its call then has no replies.
     allows_nil: bool,
+    /// Each lone add also renews its cart's deadline, with no read.
+    renews: bool,
 }
 
 impl Call {
@@ -204,6 +207,7 @@ impl Shop {
             clicks: HashSet::new(),
             is_changing: false,
             allows_nil: false,
+            renews: false,
         };
         shop.turn_to("k");
         shop
@@ -234,6 +238,7 @@ impl Shop {
             Some((adds, None)) => Request::Write(Write {
                 report: true,
                 takes_turn: true,
+                lifetime: self.renews.then_some(seconds(3600)),
                 ..Write::of(key, Edit::Cart(adds))
             }),
             _ => call.read(key),
@@ -270,7 +275,10 @@ impl Shop {
                         None
                     }
                     (Reply::Saved(_), _) => None,
-                    (Reply::Refused(Refusal::Unavailable), _) if self.is_changing => {
+                    (Reply::Refused(refusal), _)
+                        if refusal == Refusal::NeedsARead
+                            || (refusal == Refusal::Unavailable && self.is_changing) =>
+                    {
                         let read = call.read(self.key.clone());
                         (self.asked).insert(self.cluster.begin_unrecorded(call.host, read), number);
                         continue;

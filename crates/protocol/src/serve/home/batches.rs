@@ -182,7 +182,8 @@ fn join(
     batch.waited = batch.waited.max(waited);
     let joint = &mut batch.delta;
     joint.parcel.receipts.add(delta.parcel.receipts);
-    joint.may_follow_a_merge |= delta.may_follow_a_merge;
+    joint.checks.may_follow_a_merge |= delta.checks.may_follow_a_merge;
+    joint.checks.needs_a_second |= delta.checks.needs_a_second;
     if !delta.issuers_dead.is_empty() {
         joint.issuers_dead = joint.issuers_dead.merge(&delta.issuers_dead);
     }

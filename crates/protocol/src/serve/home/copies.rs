@@ -165,6 +165,13 @@ impl Copies {
         }
     }
 
+    /// Has the node sent the delta anew.
+    pub fn send_again(&mut self, node: NodeId) {
+        if let Some(target) = self.target_mut(node) {
+            target.sent = None;
+        }
+    }
+
     pub fn rejected(&mut self, from: NodeId) {
         if let Some(target) = self.target_mut(from) {
             target.has_rejected = true;

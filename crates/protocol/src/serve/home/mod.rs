@@ -9,6 +9,7 @@ mod lessees;
 mod numbering;
 mod offers;
 mod saving;
+mod seconding;
 mod sequels;
 mod stamping;
 mod turns;

@@ -7,6 +7,7 @@ use cartwheel_ring::{Key, NodeId, Partition};
 
 use super::copies::{Copies, Saved};
 use super::lessees::{Lessees, Tardy};
+use super::seconding::{self, Unseconded};
 use super::sequels::Sequels;
 use crate::expiry::{self, Belief};
 use crate::message::Id;
@@ -42,6 +43,7 @@ struct Shared {
     wake: Wake,
     tardy: Tardy,
     sequels: Sequels,
+    unseconded: Unseconded,
     /// The requests that have just been answered, for their offers to be closed.
     finished: Vec<(NodeId, Tag, Outcome)>,
 }
@@ -100,6 +102,17 @@ impl Saving {
             return turn.peers.reply(entry, tag, Reply::Unable);
         };
         let (key, bytes) = (&delta.parcel.key, delta.bytes());
+        if delta.checks.needs_a_second {
+            let copy = turn.store.row(key).unwrap_or_default();
+            if expiry::Renewal::is_too_late(&copy, &row) {
+                return turn.peers.reply(entry, tag, Reply::TooLate);
+            }
+            delta.checks.needs_a_second = turn.partitions.of(turn.partition_of(key)).is_owner
+                && expiry::Renewal::needs_a_second(&copy, &row);
+            if delta.checks.needs_a_second {
+                self.shared.unseconded.add(key, turn.now);
+            }
+        }
         let (partition, mut findings) = (turn.partition_of(key), Findings::default());
         let report = (!reported.is_empty()).then(|| {
             // If its own copy cannot be read just now, the replicas' reports will do.
@@ -206,6 +219,15 @@ impl Saving {
             }
             // The merge has missed a write that is saved already. Repair takes it there.
             CopyNews::Moved(_) => write.copies.rejected(from),
+            CopyNews::TooLate
+                if let Some((entry, asked)) = write.entry
+                    && write.delta.checks.needs_a_second =>
+            {
+                turn.peers.reply(entry, asked, Reply::TooLate);
+                return self.end(turn, tag.id);
+            }
+            // Others have it by now. The owner's doubt will have it amended, unless it has been answered.
+            CopyNews::TooLate => write.copies.send_again(from),
             CopyNews::Rejected => write.copies.rejected(from),
             CopyNews::Unable => write.copies.unable(from, turn.now),
         }
@@ -281,6 +303,9 @@ impl Saving {
         let write = self.writes.remove(&id).expect("the caller has found it");
         self.bytes -= write.bytes;
         let key = &write.delta.parcel.key;
+        if write.delta.checks.needs_a_second {
+            self.shared.unseconded.remove(key);
+        }
         match self.ahead.get_mut(key).filter(|_| write.is_ahead) {
             Some((1, _)) => _ = self.ahead.remove(key),
             Some((count, _)) => *count -= 1,
@@ -314,6 +339,11 @@ impl Saving {
             .iter()
             .filter(move |(_, it)| it.partition == partition);
         writes.map(|(id, _)| *id)
+    }
+
+    /// Since when this node's copy has lacked a delta that waits for a second owner.
+    pub fn unseconded_since(&self, key: &Key) -> Option<Time> {
+        self.shared.unseconded.since(key)
     }
 
     pub fn is_unsaved(&self, write: Id) -> bool {
@@ -382,6 +412,15 @@ impl Write {
             }
         }
         self.copies.forget_past_lives(turn.peers);
+        if self.delta.checks.needs_a_second {
+            match seconding::awaited_until(turn, &self.copies, self.came) {
+                Some(until) => shared.wake.by(until),
+                None => {
+                    self.delta.checks.needs_a_second = false;
+                    shared.unseconded.remove(&self.delta.parcel.key);
+                }
+            }
+        }
         if self.entry.is_some() {
             match self.copies.verdict(turn) {
                 Some(saved) => {
@@ -469,8 +508,10 @@ impl Write {
             }
             let is_spared = self.copies.can_spare(turn.peers, place);
             let target = &self.copies.targets[place];
+            let can_judge = target.node != turn.me && place < self.copies.owners.len();
             let is_worth_it = match target.standing(turn.peers) {
                 Standing::Silent => false,
+                _ if self.delta.checks.needs_a_second && !can_judge => false,
                 // The next turn is judged by this node's copy, however slow its disk is.
                 _ if self.takes_turn && target.node == turn.me => true,
                 _ if is_spared => self

@@ -5,7 +5,7 @@
 //! entry, which works the edit out again. Either way the edit **holds** the key until its delta comes, and other deltas wait. So an
 //! edit that meets no other costs no message, and one that does is worked out twice.
 //!
-//! A turn ends only once the home has merged its delta, which may have to wait for the device.
+//! A turn ends only once the home has merged its delta, which may have to wait for the device, or for a [second owner](super::seconding).
 //!
 //! A hold lapses if its entry is slow. That breaks no turn: the edit joins the line again, is judged like any other, and is given
 //! longer the next time. A line may be of any length, since a connection has only one job in it.
@@ -17,8 +17,8 @@ use cartwheel_causal::{Dot, Row};
 use cartwheel_disk::Urgency;
 use cartwheel_ring::{Key, NodeId, Partition};
 
-use super::Numbering;
 use super::offers::Asker;
+use super::{Numbering, Saving};
 use crate::expiry::shown_expiries;
 use crate::message::Id;
 use crate::serve::replica::Replica;
@@ -109,11 +109,16 @@ impl Turns {
     pub fn admit(
         &mut self,
         turn: &mut Turn,
+        saving: &Saving,
         asker @ (entry, _): Asker,
         step: Step,
     ) -> Option<Step> {
         let has_room = self.waiting < MAX_WAITING;
         let Some(claim) = step.claim() else {
+            if saving.unseconded_since(step.key()).is_some() {
+                self.lines.entry(step.key().clone()).or_default();
+                self.due.push(step.key().clone());
+            }
             return match self.lines.get_mut(step.key()) {
                 Some(_) if step.only_saves_an_expiry() => Some(step),
                 Some(_) if !has_room => Some(step.out_of_turn(turn)),
@@ -206,6 +211,7 @@ impl Turns {
         &mut self,
         turn: &mut Turn,
         numbering: &Numbering,
+        saving: &Saving,
         replica: &Replica,
     ) -> Vec<(Asker, Step)> {
         let mut due = std::mem::take(&mut self.due);
@@ -220,8 +226,9 @@ impl Turns {
                 continue;
             };
             let waited = line.len();
+            let unmerged_since = (replica.unmerged_since(&key)).or(saving.unseconded_since(&key));
             let look_again = (line.held_until(turn, numbering))
-                .or_else(|| line.advance(turn, &key, replica.unmerged_since(&key), &mut next));
+                .or_else(|| line.advance(turn, &key, unmerged_since, &mut next));
             self.waiting -= waited - line.len();
             match look_again {
                 Some(at) => self.wake.by(at),

@@ -572,7 +572,7 @@ impl Peers {
             Reply::Stranded { .. } | Reply::Copy(CopyNews::Merged(_) | CopyNews::Announced) => &[],
             Reply::Copy(_) | Reply::Synced => &[Duty::Storing, Duty::Untimed],
             Reply::Offer(_) => &[Duty::Numbering, Duty::Untimed],
-            Reply::Done(_) | Reply::Again(_) | Reply::Moved(_) => &[Duty::Untimed],
+            Reply::Done(_) | Reply::Again(_) | Reply::Moved(_) | Reply::TooLate => &[Duty::Untimed],
             Reply::Present { has_moved_in } => {
                 self.hear_present(from, tag, *has_moved_in);
                 &[Duty::Untimed]

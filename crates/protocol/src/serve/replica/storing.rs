@@ -35,7 +35,7 @@ impl Replica {
         let Delta {
             parcel,
             issuers_dead,
-            may_follow_a_merge,
+            checks,
         } = delta;
         let (key, partition) = (&parcel.key, turn.partition_of(&parcel.key));
         for &lessee in revoke {
@@ -51,7 +51,7 @@ impl Replica {
             turn.peers.reply(from, tag, Reply::Copy(CopyNews::Rejected));
             return Ok(());
         };
-        if *may_follow_a_merge
+        if checks.may_follow_a_merge
             && let copy = turn.store.row(key)?
             && copy.has_moves()
             && let spared = Moves::of(&copy).sparing(&row)
@@ -59,6 +59,10 @@ impl Replica {
         {
             let news = CopyNews::Moved(spared.into());
             turn.peers.reply(from, tag, Reply::Copy(news));
+            return Ok(());
+        }
+        if checks.needs_a_second && expiry::Renewal::is_too_late(&*turn.store.row(key)?, &row) {
+            turn.peers.reply(from, tag, Reply::Copy(CopyNews::TooLate));
             return Ok(());
         }
         // A report must have the aliases.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cartwheel_causal::Change;
 use cartwheel_protocol::{
-    DEADLINE, Deadline, Edit, ExpiresIn, Level, Refusal, Reply, Request, Saved, Write,
+    DEADLINE, Deadline, Edit, Level, Refusal, Reply, Request, Saved, StillWanted, Write,
 };
 use cartwheel_sim::{Cluster, Host, cart, millis, seconds};
 
@@ -19,10 +19,7 @@ const DAY: Duration = Duration::from_hours(24);
 
 fn lasting(change: Change, lifetime: Duration) -> Write {
     Write {
-        expires_in: Some(ExpiresIn {
-            lifetime,
-            is_still_wanted: Arc::new(|_| true),
-        }),
+        expires_in: Some(lifetime),
         ..Write::of(cart("k"), Edit::Cart(vec![change]))
     }
 }
@@ -206,7 +203,7 @@ fn a_write_whose_client_has_gone_by_the_end_of_its_look_is_not_made() {
     let (mut cluster, [a, ..]) = nine(&cart("k"));
     save(&mut cluster, a, cart("k"), None, add(b"mug"));
     let mut write = lasting(add(b"pen"), seconds(1));
-    write.expires_in.as_mut().unwrap().is_still_wanted = Arc::new(|_| false);
+    write.is_still_wanted = Some(StillWanted(Arc::new(|_| false)));
     assert_eq!(ask(&mut cluster, a, &write).err(), Some(Refusal::Unwanted));
     cluster.run_for(seconds(2));
     assert_eq!(shown(&mut cluster, a, "k"), "1 mug");

@@ -1,0 +1,89 @@
+//! Turns beside deadlines that make no read. Their home stores one only once a second owner has, and its client may go meanwhile.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use cartwheel_protocol::{DEADLINE, StillWanted};
+
+use super::*;
+
+impl Shop {
+    /// Its cart has a line, and a deadline that is not fresh.
+    fn renew_an_idle_cart(&mut self, key: &str) {
+        self.turn_to(key);
+        self.renews = true;
+        self.send(0, &[Add(0)]);
+        self.run_for(millis(200));
+    }
+
+    fn with_agreed_clocks() -> Self {
+        let mut shop = Self::new();
+        shop.run_for(seconds(2));
+        shop
+    }
+}
+
+#[test]
+fn commands_that_race_with_renewals_get_the_replies_of_one_redis() {
+    let mut shop = Shop::with_agreed_clocks();
+    for seed in 0..400 {
+        shop.renew_an_idle_cart(&format!("k{seed}"));
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let longest_pause = rng.choice([0, 300, 3000, 30_000]).unwrap();
+        shop.send(rng.usize(..3), &[Add(0)]);
+        for _ in 0..8 {
+            shop.run_for(std::time::Duration::from_micros(rng.u64(..=longest_pause)));
+            shop.send(rng.usize(..3), &any_job(&mut rng));
+        }
+        assert!(shop.is_one_redis(), "seed {seed}: {:?}", shop.calls);
+    }
+    assert!(shop.cluster.counters().get("renewals_without_reads") > 800);
+    assert_eq!(shop.cluster.counters().get("turns_lost"), 0);
+}
+
+#[test]
+fn commands_keep_their_turns_behind_a_renewal_as_a_cut_begins() {
+    let mut shop = Shop::with_agreed_clocks();
+    shop.renew_an_idle_cart("k");
+    shop.cluster.isolate(&shop.entries.clone());
+    for entry in [0, 1, 2, 1] {
+        shop.send(entry, &[Add(0)]);
+        shop.run_for(millis(5));
+    }
+    shop.wait();
+    for sum in 1..=5 {
+        assert_eq!(shop.answered(&format!(":{sum}\r\n")), 1, "{:?}", shop.calls);
+    }
+    assert_eq!(shop.cluster.counters().get("turns_lost"), 0);
+}
+
+#[test]
+fn a_write_whose_client_goes_before_its_dots_come_gives_no_deadline_and_leaves_no_gap() {
+    for entry in 0..2 {
+        let mut shop = Shop::with_agreed_clocks();
+        shop.send(0, &[Add(1)]);
+        shop.wait();
+        let is_open = Arc::new(AtomicBool::new(true));
+        let client = is_open.clone();
+        let adds = Job::of(Command::of(Add(0).step())).as_adds().unwrap().0;
+        let write = Write {
+            lifetime: Some(seconds(1)),
+            is_still_wanted: Some(StillWanted(Arc::new(move |_| client.load(Relaxed)))),
+            ..Write::of(shop.key.clone(), Edit::Cart(adds))
+        };
+        (shop.cluster).begin_unrecorded(shop.entries[entry], Request::Write(write));
+        is_open.store(false, Relaxed);
+        shop.cluster.run_for(millis(100));
+        let (_, reply) = shop.cluster.take_unrecorded().unwrap();
+        assert!(
+            matches!(reply, Reply::Refused(Refusal::Unwanted)),
+            "{reply:?}"
+        );
+
+        shop.send(entry, &[Add(0)]);
+        shop.assert_one_redis();
+        let row = shop.cluster.row_on_disk(shop.entries[0], &shop.key);
+        assert_eq!((row.has_line(DEADLINE), row.gaps()), (false, 0));
+    }
+}
