@@ -399,9 +399,12 @@ fn a_scan_lists_every_key_once_while_members_join_leave_and_crash() {
 
 #[test]
 fn a_listing_of_every_owner_has_a_key_that_only_one_has_and_does_without_the_dead() {
-    let (key, (mut cluster, [a, lone, other])) = (cart("k"), three());
+    let (key, (mut cluster, [a, other, lone])) = (cart("k"), three());
+    // Nodes that have just started are holders, whom every listing asks.
+    cluster.run_for(seconds(30));
     cluster.hold(move |item| item.from == lone && (item.carries_write() || item.carries_rows()));
     cluster.save(lone, &key, crate::sharing::on_one_node(add("mug", 1)));
+    cluster.run_for(seconds(5));
     assert_eq!(cluster.holders(&key), [lone]);
     let keys_listed = |cluster: &mut Cluster, of_every_owner| {
         let list = List {
