@@ -58,6 +58,15 @@ pub(super) struct Losses {
     pub heirs_have_all: bool,
 }
 
+/// What a cursor must remember beyond its round, because the members that are away may have more to tell.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(super) struct Doubts {
+    /// The [short names](short_name) of members that could not list some change.
+    pub incomplete: BTreeSet<u16>,
+    /// Members that have lost their lists, or have taken over from one that has.
+    pub gaps: BTreeSet<NodeId>,
+}
+
 impl Losses {
     pub fn cost_a_change(mut self, layout: &Layout, members: &Members, ring: &Ring) -> bool {
         let present = members.present().map(|(id, it)| (id, &it.dc));
@@ -65,30 +74,56 @@ impl Losses {
             .cursor
             .newcomers_without_a_past(present, |id| self.can_read(*id));
         self.away.extend(doubted);
-        let lost_lists = BTreeMap::from_iter(tallies(members).into_iter().map(|(dc, tally)| {
-            let count = self.lost_lists(&dc, tally, members);
-            (dc, count)
-        }));
-        let has_lost_any = lost_lists.values().any(|it| *it > 0);
-        let is_complete = |id: &NodeId| !self.cursor.incomplete.contains(&short_name(*id));
-        let is_lost = |partition: Partition| {
-            let (mut has_gap, mut readable, mut complete) = (has_lost_any, 0, 0);
-            for (dc, name) in ring.datacenters().names().iter().enumerate() {
+        let lost_lists = self.lost_lists_by_datacenter(members);
+        let has_a_complete_list = |partition| {
+            (ring.datacenters().names().iter().enumerate()).any(|(dc, name)| {
                 // Nothing says any more what their members owned, so it may have been anything in the data center.
                 let lost = lost_lists.get(name).copied().unwrap_or(0);
-                let owners = || ring.owners_in(dc, partition);
-                let lists = || owners().filter(|id| self.can_read(*id));
-                readable += lists().count().saturating_sub(lost);
-                complete += lists().filter(is_complete).count().saturating_sub(lost);
-                has_gap |= owners().any(|it| self.gaps.contains(&it));
-            }
-            // The owners that saved a write have listed it, and any majority has one of them.
-            has_gap && complete == 0 && readable <= layout.replicas() / 2
+                let owners = ring.owners_in(dc, partition);
+                owners.filter(|it| self.is_complete(*it)).count() > lost
+            })
         };
-        (layout
-            .all_partitions()
-            .filter(|it| self.cursor.shard.has(*it)))
-        .any(is_lost)
+        // Any member may have stood in for a partition's owners.
+        let has_lost_any = !self.gaps.is_empty() || lost_lists.values().any(|it| *it > 0);
+        has_lost_any && !self.partitions(layout).all(has_a_complete_list)
+    }
+
+    /// Call while some member is away. It may have the only list of a change, or the only sign that a lost list had one.
+    pub fn doubts(self, layout: &Layout, members: &Members, ring: &Ring) -> Doubts {
+        let (lost_lists, mut doubts) = (self.lost_lists_by_datacenter(members), Doubts::default());
+        let lost_one_nearby = |id: &NodeId| {
+            let lost = members.get(*id).and_then(|it| lost_lists.get(&it.dc));
+            lost.is_some_and(|it| *it > 0)
+        };
+        for partition in self.partitions(layout) {
+            let owners = ring.owners(partition);
+            let owners = || owners.iter().copied();
+            if owners().any(|it| self.away.contains(&it))
+                || !owners().any(|it| self.is_complete(it))
+            {
+                let names = owners().map(short_name);
+                (doubts.incomplete).extend(names.filter(|it| self.cursor.incomplete.contains(it)));
+                (doubts.gaps)
+                    .extend(owners().filter(|it| self.gaps.contains(it) || lost_one_nearby(it)));
+            }
+        }
+        doubts
+    }
+
+    fn partitions(&self, layout: &Layout) -> impl Iterator<Item = Partition> {
+        (layout.all_partitions()).filter(|it| self.cursor.shard.has(*it))
+    }
+
+    fn is_complete(&self, member: NodeId) -> bool {
+        self.can_read(member) && !self.cursor.incomplete.contains(&short_name(member))
+    }
+
+    fn lost_lists_by_datacenter(&self, members: &Members) -> BTreeMap<String, usize> {
+        let count = |(dc, tally): (String, Tally)| {
+            let count = self.lost_lists(&dc, tally, members);
+            (dc, count)
+        };
+        tallies(members).into_iter().map(count).collect()
     }
 
     fn can_read(&self, member: NodeId) -> bool {
@@ -117,17 +152,15 @@ impl Losses {
     }
 }
 
-/// An open bug of `docs/known-issues.md`. The test asks for the right answer, and is expected to fail.
 #[cfg(test)]
-mod known_issues {
+mod tests {
     use cartwheel_ring::ClusterHasher;
 
     use super::*;
     use crate::feed::cursor::{Position, Progress, Shard, Standing};
 
-    #[test]
-    #[should_panic = "the loss goes unnoticed"]
-    fn a_reader_is_told_if_the_only_list_that_had_a_delete_is_lost() {
+    /// Two members in each of three data centers. Gives the owners of the only partition, and then the others.
+    fn cluster() -> (Layout, Members, Ring, [NodeId; 6]) {
         let names = ["east", "central", "west"];
         let layout = Layout {
             datacenters: names.map(String::from).into(),
@@ -136,36 +169,67 @@ mod known_issues {
             hasher: ClusterHasher::new([7; 16]),
         };
         let mut members = Members::default();
-        for name in names {
-            members.merge(Member::new(name, name).into());
+        for (dc, number) in names.into_iter().flat_map(|dc| [(dc, 1), (dc, 2)]) {
+            members.merge(Member::new(&format!("{dc}-{number}"), dc).into());
         }
-        let [east, central, west] = names.map(NodeId::of);
-        let is_told = |gaps: &[NodeId]| {
-            let mut cursor = Cursor::new(Shard { number: 0, of: 1 });
-            cursor.incomplete.extend([central, west].map(short_name));
-            let position = Position {
-                place: 0,
-                name: 0,
-                taken: 0,
-            };
-            let progress = Progress {
-                position,
-                standing: Standing::Drained,
-                has_gap: false,
-                generation: None,
-            };
-            cursor
-                .lists
-                .extend([east, central, west].map(|id| (id, progress)));
-            let losses = Losses {
-                cursor,
-                gaps: gaps.iter().copied().collect(),
-                away: BTreeSet::new(),
-                heirs_have_all: true,
-            };
-            losses.cost_a_change(&layout, &members, &Ring::new(&layout, &members))
+        let ring = Ring::new(&layout, &members);
+        let owners = ring.owners(layout.all_partitions().next().unwrap());
+        let others = members
+            .present()
+            .map(|it| it.0)
+            .filter(|it| !owners.contains(it));
+        let all = Vec::from_iter(owners.iter().copied().chain(others));
+        (layout, members, ring, all.try_into().unwrap())
+    }
+
+    fn losses(incomplete: &[NodeId], gaps: &[NodeId], away: &[NodeId]) -> Losses {
+        let mut cursor = Cursor::new(Shard { number: 0, of: 1 });
+        (cursor.incomplete).extend(incomplete.iter().copied().map(short_name));
+        let position = Position {
+            place: 0,
+            name: 0,
+            taken: 0,
         };
-        assert!(is_told(&[east, central]) && !is_told(&[]));
-        assert!(is_told(&[east]), "the loss goes unnoticed");
+        let progress = Progress {
+            position,
+            standing: Standing::Drained,
+            has_gap: false,
+            generation: None,
+        };
+        cursor.lists.extend(cluster().3.map(|id| (id, progress)));
+        Losses {
+            cursor,
+            gaps: gaps.iter().copied().collect(),
+            away: away.iter().copied().collect(),
+            heirs_have_all: true,
+        }
+    }
+
+    #[test]
+    fn a_reader_is_told_if_the_only_list_that_had_a_delete_is_lost() {
+        let (layout, members, ring, [east, central, west, stand_in, ..]) = cluster();
+        let is_told = |incomplete: &[NodeId], gaps: &[NodeId]| {
+            losses(incomplete, gaps, &[]).cost_a_change(&layout, &members, &ring)
+        };
+        assert!(is_told(&[central, west], &[east, central]) && !is_told(&[central, west], &[]));
+        assert!(
+            is_told(&[central, west], &[east]),
+            "the loss goes unnoticed"
+        );
+        assert!(is_told(&[east, central, west], &[stand_in]));
+        assert!(!is_told(&[central], &[east]) && !is_told(&[central, west], &[stand_in]));
+    }
+
+    #[test]
+    fn a_cursor_keeps_only_the_doubts_that_an_absent_member_may_bear_on() {
+        let (layout, members, ring, [east, central, west, stand_in, other, _]) = cluster();
+        let kept = |incomplete: &[NodeId], gaps: &[NodeId], away| {
+            let doubts = losses(incomplete, gaps, &[away]).doubts(&layout, &members, &ring);
+            (doubts.incomplete.len(), Vec::from_iter(doubts.gaps))
+        };
+        assert_eq!(kept(&[central, west, other], &[], east), (2, vec![]));
+        assert_eq!(kept(&[], &[east, other], central), (0, vec![east]));
+        assert_eq!(kept(&[east, central, west], &[], stand_in), (3, vec![]));
+        assert_eq!(kept(&[central], &[east], stand_in), (0, vec![]));
     }
 }

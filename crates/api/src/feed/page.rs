@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cartwheel_causal::Timestamp;
 use cartwheel_protocol::{Fate, Node};
-use cartwheel_ring::{Awaits, Incarnation, Key, NodeId, Phase};
+use cartwheel_ring::{Awaits, Incarnation, Key, Layout, Members, NodeId, Phase, Ring};
 use cartwheel_runtime::{Stopped, clock};
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
@@ -13,7 +13,7 @@ use tokio::sync::{SemaphorePermit, mpsc};
 use tokio::time::{Instant, timeout_at};
 
 use super::cursor::{Progress, Standing, short_name};
-use super::losses::{self, Losses, Tally};
+use super::losses::{self, Doubts, Losses, Tally};
 use super::{Answer, Aside, Change, Cursor, Feed, Question, Shard, Start};
 
 const MEMBERS_PER_PAGE: usize = 48;
@@ -73,6 +73,7 @@ struct Roster {
     /// Those that the cursor still has, each with its data center.
     gone: BTreeMap<NodeId, (String, Tally)>,
     tallies: BTreeMap<String, Tally>,
+    doubts: Doubts,
 }
 
 impl Roster {
@@ -145,11 +146,10 @@ impl Roster {
         cursor.tallies.clone_from(&self.tallies);
         cursor.departed.clear();
         cursor.arrived.clear();
-        cursor.lists.values_mut().for_each(|it| it.has_gap = false);
-        // Else the owners that did list a change may yet lose it unread.
-        if self.away.len() < 2 {
-            cursor.incomplete.clear();
+        for (member, progress) in &mut cursor.lists {
+            progress.has_gap = self.doubts.gaps.contains(member);
         }
+        cursor.incomplete.clone_from(&self.doubts.incomplete);
     }
 }
 
@@ -220,7 +220,10 @@ impl Feed {
         }
         let silent = (roster.present.into_iter()).filter(|id| !cursor.lists.contains_key(id));
         let (gaps, away) = (BTreeSet::from_iter(silent), BTreeSet::new());
-        match self.has_missed(&cursor, gaps, away).await? {
+        match self
+            .judge(&cursor, gaps, away, Losses::cost_a_change)
+            .await?
+        {
             true => Err(Trouble::CannotBegin),
             false => Ok(cursor),
         }
@@ -276,11 +279,16 @@ impl Feed {
         }
         let gaps = answers.iter().filter(|it| it.1.has_gap);
         let mut gaps = BTreeSet::from_iter(gaps.map(|it| *it.0));
-        if !gaps.is_empty() || is_worse {
-            gaps.extend(cursor.lists.iter().filter(|it| it.1.has_gap).map(|it| it.0));
-            if self.has_missed(&cursor, gaps, roster.away.clone()).await? {
-                return Err(Trouble::TooFarBehind);
-            }
+        is_worse |= !gaps.is_empty();
+        gaps.extend(cursor.lists.iter().filter(|it| it.1.has_gap).map(|it| it.0));
+        let away = || roster.away.clone();
+        if is_worse && (self.judge(&cursor, gaps.clone(), away(), Losses::cost_a_change)).await? {
+            return Err(Trouble::TooFarBehind);
+        }
+        let is_in_doubt = is_worse
+            || !(gaps.is_empty() && cursor.incomplete.is_empty() && cursor.departed.is_empty());
+        if is_in_doubt && !roster.away.is_empty() {
+            roster.doubts = self.judge(&cursor, gaps, away(), Losses::doubts).await?;
         }
         Ok(Gathered {
             cursor,
@@ -297,21 +305,21 @@ impl Feed {
             .is_some_and(|it| age(it) < self.retention())
     }
 
-    async fn has_missed(
+    async fn judge<T: Send + 'static>(
         &self,
         cursor: &Cursor,
         gaps: BTreeSet<NodeId>,
         away: BTreeSet<NodeId>,
-    ) -> Result<bool, Stopped> {
+        question: fn(Losses, &Layout, &Members, &Ring) -> T,
+    ) -> Result<T, Stopped> {
         let losses = Losses {
             heirs_have_all: self.heirs_have_all(cursor),
             cursor: cursor.clone(),
             gaps,
             away,
         };
-        let judge = move |node: &mut Node, _| {
-            losses.cost_a_change(node.layout(), node.members(), node.ring())
-        };
+        let judge =
+            move |node: &mut Node, _| question(losses, node.layout(), node.members(), node.ring());
         self.handle.with_node(judge).await
     }
 

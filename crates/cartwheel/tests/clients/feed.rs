@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use cartwheel_harness::Cluster;
 use serde_json::{Value, json};
 
@@ -47,6 +47,19 @@ impl Reader {
                 return Ok(());
             }
         }
+    }
+
+    fn wait_for_410(&self, cluster: &mut Cluster, node: &str) -> Result<()> {
+        cluster.wait_for("a 410", |cluster| {
+            let path = format!("/v1/changes?cursor={}", self.cursor);
+            let answer = cluster.client(node).get(&path)?;
+            ensure!(
+                answer.status == 410,
+                "{}",
+                String::from_utf8_lossy(&answer.body)
+            );
+            Ok(())
+        })
     }
 
     /// `wanted` has a cause and items for each cart.
@@ -249,17 +262,41 @@ fn an_owner_that_missed_a_checkout_does_not_stand_for_the_lost_lists_that_had_it
         cluster.replace(node)?;
         cluster.settle()?;
     }
-    cluster.wait_for("a 410", |cluster| {
-        let answer = cluster
-            .client("west-1")
-            .get(&format!("/v1/changes?cursor={}", reader.cursor))?;
+    reader.wait_for_410(&mut cluster, "west-1")
+}
+
+/// The reader catches up with the other two owners while the only one that has the deletes is down.
+#[test]
+fn a_reader_gets_410_if_the_only_owner_that_listed_a_delete_comes_back_without_its_disk()
+-> Result<()> {
+    let mut cluster = three_nodes()?;
+    let mut reader = Reader::begin(&mut cluster, "")?;
+    reader.follow(&mut cluster, NODE, &json!({}))?;
+    cluster.kill_all(&["central-1", "west-1"])?;
+    let mut redis = redis(&cluster)?;
+    cluster.wait_for("a cart that one owner fills and empties", |_| {
         ensure!(
-            answer.status == 410,
-            "{}",
-            String::from_utf8_lossy(&answer.body)
+            redis
+                .say("CART.WRITE ada W 1 ID once ADD mug 1")?
+                .starts_with('[')
         );
+        let read = redis.call("CART.GET ada R 1")?;
+        let [_, context, _] = read.parts() else {
+            bail!("{read}");
+        };
+        let clear = format!("CART.WRITE ada CONTEXT {context} W 1 CLEAR");
+        ensure!(redis.say(&clear)?.starts_with('['));
         Ok(())
-    })
+    })?;
+    // No queue is left with the writes themselves.
+    cluster.kill("east-1")?;
+    cluster.restart_all(&cluster.names())?;
+    cluster.settle()?;
+    cluster.kill("east-1")?;
+    reader.follow(&mut cluster, "west-1", &json!({}))?;
+    cluster.replace("east-1")?;
+    cluster.settle()?;
+    reader.wait_for_410(&mut cluster, "west-1")
 }
 
 #[test]
