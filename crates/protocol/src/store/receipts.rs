@@ -258,13 +258,13 @@ impl Store {
         Ok(sound)
     }
 
-    /// `misses_a_member` is asked once for each [`AGEING_STEP`]. A full disk keeps nothing longer for that.
+    /// `misses_a_member` is asked once for each [`AGEING_STEP`]. A full disk ages slowly too, since it takes no new receipts.
     pub fn age_receipts(&mut self, now: Time, misses_a_member: impl FnOnce() -> bool) {
         let has_run = now - *self.age.step_began.get_or_insert(now);
         if has_run < AGEING_STEP * (1 + self.age.put_off) {
             return;
         }
-        if has_run < SLOW_AGEING_STEP && !self.is_full() && misses_a_member() {
+        if has_run < SLOW_AGEING_STEP && misses_a_member() {
             self.age.put_off += 1;
             return;
         }

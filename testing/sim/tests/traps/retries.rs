@@ -480,18 +480,23 @@ fn a_retry_after_a_partition_has_healed_finds_a_first_attempt_that_one_owner_kno
 
 #[test]
 fn an_attempt_that_turns_up_after_a_night_brings_no_bought_item_back() {
-    attempt_turns_up_after_a_night(&[]);
+    attempt_turns_up_after(7, &[]);
+}
+
+#[test]
+fn an_attempt_that_turns_up_after_a_night_of_full_disks_brings_no_bought_item_back() {
+    attempt_turns_up_after(7, &[0, 1]);
 }
 
 mod known_issues {
     #[test]
     #[should_panic = "1 mug"]
-    fn an_attempt_that_turns_up_after_a_night_of_full_disks_brings_no_bought_item_back() {
-        super::attempt_turns_up_after_a_night(&[0, 1]);
+    fn an_attempt_that_turns_up_after_five_days_brings_no_bought_item_back() {
+        super::attempt_turns_up_after(120, &[]);
     }
 }
 
-fn attempt_turns_up_after_a_night(full: &[cartwheel_sim::Host]) {
+fn attempt_turns_up_after(hours: u64, full: &[cartwheel_sim::Host]) {
     let shape = Shape {
         nodes_per_dc: 1,
         partitions: 1,
@@ -514,7 +519,7 @@ fn attempt_turns_up_after_a_night(full: &[cartwheel_sim::Host]) {
     let seen = cluster.read(0, &key);
     cluster.save(0, &key, remove(seen, "mug"));
     full.iter().for_each(|it| cluster.run_short_of_room(*it));
-    cluster.run_for(seconds(7 * 3600));
+    cluster.run_for(seconds(hours * 3600));
     cluster.heal();
     cluster.settle();
     assert_eq!(cluster.shows(0, &key), "nothing");
