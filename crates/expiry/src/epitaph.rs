@@ -8,11 +8,14 @@
 //! | 3 × a deadline | That deadline took the last lines | The sweep, as it destroys them. Until then the records show it |
 //! | One more | And it left none that a merge hides, so any line that shows is later | The same |
 //! | Two more | A line has outlived that deadline | Any copy that holds both |
-//! | 2 | No deadline has taken a line | The sweep |
+//! | 2 | No deadline has taken a line, or none that is known | The sweep. Or a copy that has 1 and a line |
+//! | 1 | A sweep that saved no epitaphs was the last to end a cart | Any copy with that sweep's mark, as it next changes |
 
 use cartwheel_causal::{Lane, Row, Span, Timestamp};
 
-use super::records::{DEADLINE, Lapse, Record, is_involved, may_have_expired, shown_expiries};
+use super::records::{
+    DEADLINE, DESTROYED, Lapse, Record, is_involved, may_have_expired, shown_expiries,
+};
 use super::spell::{Spell, spells_of};
 use super::stamping::lines;
 use super::timeline::{Timeline, union};
@@ -26,6 +29,7 @@ const OUTLIVED: u64 = 2;
 pub struct Epitaph(u64);
 
 impl Epitaph {
+    const UNKNOWN: Self = Self(1);
     const EMPTIED: Self = Self(OUTLIVED);
 
     fn expired_at(end: Timestamp) -> Self {
@@ -38,7 +42,8 @@ impl Epitaph {
 
     /// The deadline that took the last lines, if one did.
     pub fn expiry(self) -> Option<Timestamp> {
-        (self.0 > 0 && self.0 % STATES != OUTLIVED).then_some(Timestamp(self.0 / STATES))
+        (self.names_a_deadline() && self.0 % STATES != OUTLIVED)
+            .then_some(Timestamp(self.0 / STATES))
     }
 
     /// Whether it tells of a deadline that has taken a line, even if later lines have outlived that.
@@ -68,7 +73,17 @@ impl Epitaph {
     /// The same, unless a sweep that saved no epitaphs has left nothing to go by.
     pub fn if_known(row: &Row) -> Option<Self> {
         let is_swept = || shown_expiries(row).is_some_and(|it| !it.has_contents());
-        Some(Self::of(row)).filter(|it| it.0 > 0 || !is_swept())
+        Some(Self::of(row)).filter(|it| *it > Self::UNKNOWN || (it.0 == 0 && !is_swept()))
+    }
+
+    /// What a stored copy must save as it changes, if such a sweep has left its mark. A clear would end that.
+    pub fn of_an_old_sweep(copy: &Row) -> Option<Self> {
+        let has_mark = || {
+            copy.only_fields([DESTROYED].into_iter())
+                .last_field()
+                .is_some()
+        };
+        (is_involved(copy) && Self::saved_in(copy).is_none() && has_mark()).then_some(Self::UNKNOWN)
     }
 
     /// What the deadlines that have passed in a row's timeline come to, if any has.
@@ -86,7 +101,9 @@ impl Epitaph {
         let swept = saved.filter(|it| {
             let is_later = |made, end| it.0 % STATES == LEFT_NOTHING || end < made;
             let has_one = |end| lines(&copy.hiding_moves()).any(|it| is_later(it.1.made, end));
-            it.expiry().is_some_and(has_one)
+            (it.expiry()
+                .or((*it == Self::UNKNOWN).then_some(Timestamp(0))))
+            .is_some_and(has_one)
         });
         let unswept = last_outlived(copy).map(Self::expired_at);
         (swept.max(unswept).map(|it| it.with(OUTLIVED))).filter(|it| Some(*it) > saved)

@@ -50,6 +50,7 @@ impl Node {
         let all = self.layout().all_partitions();
         let mut states = all.map(|it| self.local.partitions.of(it));
         self.local.store.feed.has_moved_in = states.all(|it| !it.is_owner || it.has_moved_in());
+        self.local.store.feed.level = Some(self.local.settings.level);
         self.local.store.feed.retention = self.local.settings.erase_within / 8;
         self.feed()
     }

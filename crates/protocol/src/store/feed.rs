@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::fate::{End, Fate};
 use super::{Store, StoreUnavailable, layout};
+use crate::Level;
 
 const CHANGES_PER_ENTRY: usize = 64;
 /// What a new process keeps in memory, until it hears whether there is a reader. With more, its log begins with a gap.
@@ -66,6 +67,8 @@ pub struct FeedLog {
     pub(crate) clock: Timestamp,
     /// The rows that a new owner copies are no news.
     pub(crate) has_moved_in: bool,
+    /// The one in force, once it has been told.
+    pub(crate) level: Option<Level>,
     /// How long a change is kept.
     pub(crate) retention: Duration,
     /// This node is leaving, and another has the changes before this place.
@@ -277,6 +280,7 @@ impl Store {
 
     pub fn end_feed(&mut self) {
         self.feed = FeedLog {
+            level: self.feed.level,
             retention: self.feed.retention,
             ..FeedLog::default()
         };

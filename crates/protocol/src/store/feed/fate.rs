@@ -45,6 +45,10 @@ impl Fate {
         let (before, epitaph) = (Epitaph::of(old), Epitaph::of(new));
         let epitaph = epitaph.max(Epitaph::owed_by(old).unwrap_or_default());
         let (has_news, showed) = (!news(new, old).is_empty(), shows_a_line(old));
+        if Epitaph::if_known(old).is_none() && Epitaph::if_known(new).is_none() {
+            // With no epitaph to outrank it, a needless entry would replace an old sweep's expiry.
+            return has_news.then_some(Self::Unlisted);
+        }
         let Some(end) = epitaph.expiry() else {
             let destroyed = dots_in(new, &[DESTROYED]).without(&dots_in(old, &[DESTROYED]));
             if !destroyed.is_empty() && Epitaph::saved_in(new).is_none() {
@@ -163,12 +167,7 @@ fn lapsed(row: &Row, end: Timestamp) -> Option<Row> {
 fn news(row: &Row, seen: &Row) -> Row {
     let is_issued = |it: &Span| it.lane.shadowed().is_none() && !it.lane.holds_a_time();
     let unseen = Row::killing(row.spans().filter(is_issued)).without(seen);
-    let news = (unseen.without(&dots_in(row, &FIELDS))).without(&row.bookkeeping());
-    // With no epitaph to outrank it, a needless entry would replace an expiry.
-    match !news.is_empty() && Epitaph::if_known(seen).is_none() {
-        true => news.without(&row.likely_merge_receipts()),
-        false => news,
-    }
+    (unseen.without(&dots_in(row, &FIELDS))).without(&row.bookkeeping())
 }
 
 /// What is live or superseded in some fields.

@@ -5,6 +5,7 @@ use cartwheel_expiry::timeline::Timeline;
 use cartwheel_expiry::{self as expiry, Clocks, Deadline, Evidence, Moment};
 
 use super::*;
+use crate::Level;
 use crate::expiry::{Findings, Verdict, judge};
 use crate::store::Parcel;
 use crate::store::memory::Memory;
@@ -128,7 +129,7 @@ impl Owner {
     pub fn new() -> Self {
         let disk = Memory::default();
         let mut store = disk.open();
-        store.feed.has_moved_in = true;
+        (store.feed.level, store.feed.has_moved_in) = (Some(Level::NEWEST), true);
         store.keep_feed_from(0, Timestamp(1));
         disk.sync(&mut store, 1);
         Self {
@@ -345,13 +346,24 @@ fn an_expiry_from_before_an_upgrade_stays_one_if_its_empty_key_is_merged_from() 
             _ => panic!("the merge leaves no receipt"),
         }
     };
+    for level in [Level::V12, Level::V13] {
+        let mut owner = expired_before_an_upgrade();
+        owner.store.feed.level = Some(level);
+        assert_eq!(owner.gets(merge).tells(), ["mug expired"]);
+        assert_eq!(Epitaph::saved_in(&owner.row).is_some(), level == Level::V13);
+    }
+    let mut deleted = expired_before_an_upgrade();
+    deleted.gets(|it| delta(it, 21, |_| vec![Change::Clear]));
+    assert_eq!(deleted.gets(merge).tells(), ["mug expired"]);
+
+    let (mut other, mut lagging) = (expired_before_an_upgrade(), expired_before_an_upgrade());
+    other
+        .gets(|it| put(it, 22, "pen"))
+        .gets(|it| remove(it, 23, "pen"));
     assert_eq!(
-        expired_before_an_upgrade().gets(merge).tells(),
-        ["mug expired"]
+        lagging.gets(|_| other.row).tells().last().unwrap(),
+        "delete"
     );
-    let mut lagging = expired_before_an_upgrade();
-    lagging.gets(|it| remove(&put(it, 22, "pen"), 23, "pen"));
-    assert_eq!(lagging.tells().last().unwrap(), "delete");
 }
 
 #[test]
@@ -364,19 +376,6 @@ fn an_expiry_that_was_listed_with_no_epitaph_is_told_after_a_sweep_that_saves_on
 
 mod known_issues {
     use super::*;
-
-    /// Until the upgrade is finished, a read gives no epitaph.
-    #[test]
-    #[should_panic = "the old expiry comes last"]
-    fn an_owner_that_missed_a_second_cart_tells_no_old_expiry_last_before_an_upgrade_is_finished() {
-        let (mut owner, now) = (expired_before_an_upgrade(), Timestamp(40));
-        let second = expire(&put(&owner.row, 21, "pen"), 22, 30);
-        owner.gets(|_| second.merge(&Timeline::as_of(&second, now).destruction(now).unwrap()));
-        assert!(
-            !matches!(End::among(&owner.list(), None), Some(End::Expired(it)) if it.has_line(b"mug")),
-            "the old expiry comes last"
-        );
-    }
 
     #[test]
     #[should_panic = "the earlier cart comes last"]
