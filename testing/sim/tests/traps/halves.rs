@@ -299,32 +299,29 @@ fn an_edit_whose_cause_is_lost_for_good_degrades_no_read() {
     assert_eq!(cluster.shows(B, &key), "1 mug, 7 pen");
 }
 
+#[test]
+fn a_retried_put_does_not_show_beside_an_edit_that_knows_it_to_be_replaced() {
+    let (key, mut cluster) = (cartwheel_sim::object("k"), cluster_of(1));
+    let put = |value: &str, seen, w| Write {
+        w,
+        idempotency_key: (value == "old").then_some(1),
+        ..cartwheel_sim::put(seen, value)
+    };
+    cluster.isolate(&[C]);
+    cluster.save(A, &key, put("old", None, 2));
+    let seen = cluster.read(A, &key);
+    cluster.save(A, &key, put("new", Some(seen), 2));
+    let seen = cluster.read(A, &key);
+    cluster.save(C, &key, put("newer", Some(seen), 1));
+    assert!(!cluster.shows(C, &key).contains("old"));
+    cluster.save(C, &key, put("old", None, 1));
+    assert!(
+        !cluster.shows(C, &key).contains("old"),
+        "the replaced value is back"
+    );
+}
+
 mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic = "the replaced value is back"]
-    fn a_retried_put_does_not_show_beside_an_edit_that_knows_it_to_be_replaced() {
-        let (key, mut cluster) = (cartwheel_sim::object("k"), cluster_of(1));
-        let put = |value: &str, seen, w| Write {
-            w,
-            idempotency_key: (value == "old").then_some(1),
-            ..cartwheel_sim::put(seen, value)
-        };
-        cluster.isolate(&[C]);
-        cluster.save(A, &key, put("old", None, 2));
-        let seen = cluster.read(A, &key);
-        cluster.save(A, &key, put("new", Some(seen), 2));
-        let seen = cluster.read(A, &key);
-        cluster.save(C, &key, put("newer", Some(seen), 1));
-        assert!(!cluster.shows(C, &key).contains("old"));
-        cluster.save(C, &key, put("old", None, 1));
-        assert!(
-            !cluster.shows(C, &key).contains("old"),
-            "the replaced value is back"
-        );
-    }
-
     #[test]
     #[should_panic = "were healthy"]
     fn a_removal_that_needs_a_node_which_has_just_started_on_an_empty_disk_is_saved_in_time() {

@@ -1,9 +1,9 @@
 //! A replica's part in a read, and in the second round that `serve/read/sharing.rs` explains.
 
 use cartwheel_causal::{Dots, Row};
-use cartwheel_ring::{Key, Partition};
+use cartwheel_ring::{Key, Partition, Space};
 
-use crate::idempotency::{IdempotencyId, Receipt, Receipts};
+use crate::idempotency::{IdempotencyId, MAX_IN_CONTEXT, Receipt, Receipts};
 use crate::readiness::Readiness;
 use crate::serve::holdings::Holdings;
 use crate::serve::items::{Copies, Tenure};
@@ -68,11 +68,15 @@ pub(super) fn answer(
 impl Turn<'_> {
     /// This node's copy, as a read gets it.
     pub fn page(&mut self, key: &Key, start: PageStart) -> Result<Page, StoreUnavailable> {
-        let page = self.store.page(key, start)?;
-        Ok(Page {
-            is_everywhere: self.is_everywhere(key, &page.row),
-            ..page
-        })
+        let mut page = self.store.page(key, start)?;
+        page.is_everywhere = self.is_everywhere(key, &page.row);
+        if key.space() == Space::Object && !page.is_everywhere {
+            // They go in the context. Its edit may reach an owner that has missed one of those puts, and gets its retry.
+            let held = self.store.receipt_dots(key)?;
+            let latest = held.latest(MAX_IN_CONTEXT as u64);
+            (page.receipts).add(self.store.receipts(key, &held, &latest, MAX_IN_CONTEXT)?);
+        }
+        Ok(page)
     }
 
     /// The receipts that this node has under these idempotency keys.
