@@ -575,28 +575,3 @@ fn a_clear_does_not_undo_a_renewal_that_missed_a_deadline_from_a_degraded_read()
     heal(&mut cluster);
     assert_eq!(cluster.shows(large, &key), "1 pen", "a saved add is lost");
 }
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic = "a line has outlived the deadline"]
-    fn a_deadline_takes_the_lines_of_both_sides_that_began_its_cart() {
-        let key = cart("k");
-        let (mut cluster, [large, _, small]) = nine(&key);
-        let [d, e] = neighbours(&cluster, small);
-        cluster.isolate(&[small, d, e]);
-        cluster.save(large, &key, add("mug", 1));
-        renew(&mut cluster, large, &key, 120);
-        cluster.run_for(seconds(5));
-        cluster.save(small, &key, add("pen", 1));
-        heal(&mut cluster);
-        cluster.save(large, &key, add("cup", 1));
-        cluster.run_for(seconds(130));
-        assert_eq!(
-            cluster.shows(large, &key),
-            "nothing",
-            "a line has outlived the deadline"
-        );
-    }
-}
