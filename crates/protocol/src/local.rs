@@ -566,7 +566,7 @@ impl Local {
         }
     }
 
-    fn awaits_volumes(&self) -> bool {
+    pub fn awaits_volumes(&self) -> bool {
         self.horizon.volumes.are_awaited(self.settings.w)
     }
 

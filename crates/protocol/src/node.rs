@@ -179,13 +179,14 @@ impl Node {
 
             self.gossip.beat(local);
             self.backfills.beat(local.now);
+            let awaits_volumes = local.awaits_volumes();
             local.store.age_receipts(local.now, || {
                 let is_missed = |it: &NodeId| {
                     *it != local.me
                         && local.real_now - local.contacts.last_heard(*it).max(self.started)
                             >= crate::timing::retries::LONG_ABSENCE
                 };
-                let misses_one = local.view.present().iter().any(is_missed);
+                let misses_one = awaits_volumes || local.view.present().iter().any(is_missed);
                 local.counters.receipt_ageing_put_off += u64::from(misses_one);
                 misses_one
             });

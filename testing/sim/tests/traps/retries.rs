@@ -488,6 +488,34 @@ fn an_attempt_that_turns_up_after_a_night_of_full_disks_brings_no_bought_item_ba
     attempt_turns_up_after(7, &[0, 1]);
 }
 
+#[test]
+fn an_attempt_on_volumes_that_are_mounted_after_a_night_brings_no_bought_item_back() {
+    let shape = Shape {
+        nodes_per_dc: 1,
+        partitions: 1,
+        ..Shape::default()
+    };
+    let (key, mut cluster, holders) = (cart("k"), Cluster::settled(shape, 0), [1, 2]);
+    cluster.isolate(&[0]);
+    cluster.save(1, &key, add_once("mug"));
+    let disks = holders.map(|host| cluster.snapshot(host));
+    holders.into_iter().for_each(|host| cluster.wipe(host));
+    cluster.mend_all();
+    holders.into_iter().for_each(|host| cluster.start(host));
+    cluster.run_for(seconds(60));
+    cluster.save(0, &key, add_once("mug"));
+    let seen = cluster.read(0, &key);
+    cluster.save(0, &key, remove(seen, "mug"));
+    cluster.run_for(seconds(7 * 3600));
+    for (host, disk) in holders.into_iter().zip(disks) {
+        cluster.roll_back(disk);
+        cluster.start(host);
+    }
+    cluster.settle();
+    assert_eq!(cluster.shows(0, &key), "nothing");
+    cluster.finish();
+}
+
 mod known_issues {
     #[test]
     #[should_panic = "1 mug"]
