@@ -26,6 +26,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Stamps](stamps.md): each line says when it was made and which cart it joined, so expiry needs one row and the time.
 - [Cheaper stamps](cheaper-stamps.md): no sorts, which takes a fifth to a half off decoding, merging and encoding a row.
 - [Flags and drops](flags-and-drops.md): a degraded write says what a deadline may have missed.
+- [Carts that meet](carts-that-meet.md): a new line joins the one with the deadline, and a dropped deadline lends no time.
 - [Missed deadlines](missed-deadlines.md): a checkout drops a renewal that it could not see, so that takes no later add.
 - [Old actors](shedding.md): forgetting old tombstones can lose or revive a write, so rows keep them.
 - [Spent dots](spent-dots.md): contexts leave out what has ended on every owner's disk.
@@ -280,19 +281,19 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Wrong answers
 
-- [A retried put shows beside what replaced it](bug-retried-put-shows-beside-its-successor.md) (open).
+- [A retried put shows beside what replaced it](bug-retried-put-shows-beside-its-successor.md) (fixed): an object's context has the receipts of its last sixteen puts.
 - [Two retries beyond a split take the next cart's deadline](bug-retries-drop-the-next-deadline.md) (fixed): a blank deadline leaves no sign on another.
 - [A renewal that raced with an edit left its cart no deadline](bug-renewal-races-a-swap.md) (fixed).
 - [The systemd unit hid the device that tells of snapshots](bug-unit-hides-vmclock.md) (fixed, untried).
 - [`can-stop` took silence for yes, and a new disk for the old one](bug-can-stop-takes-silence-for-yes.md) (fixed).
 - [`can-stop` relied on full disks](bug-can-stop-relies-on-full-disks.md) (fixed).
-- [The feed called an expiry from before the upgrade a delete](bug-old-expiry-passes-for-a-delete.md) (mostly fixed): old rows have no epitaph, so their entries' order decides.
+- [The feed called an expiry from before the upgrade a delete](bug-old-expiry-passes-for-a-delete.md) (fixed): an old row gets the lowest epitaph, and its entries' order decides.
 - [The feed missed what leavers had passed on to an earlier build](bug-feed-misses-old-inherited-changes.md) (fixed).
 - [Reads pass over holders whose disks have failed](bug-reads-pass-over-failed-holders.md) (open).
 - [Two leaves at once can leave fewer than W members](bug-two-leaves-go-below-w.md) (open).
 - [A retry left its cart a short deadline that had never seen it](bug-retry-leaves-a-short-deadline.md) (fixed).
 - [A retry can shorten a renewal that a checkout has voided](bug-retry-shortens-a-void-renewal.md) (open).
-- [An add can expire with a deadline that a checkout beyond a cut should have dropped](bug-add-expires-after-a-checkout-beyond-a-cut.md) (open).
+- [An add can expire with a deadline that a checkout beyond a cut should have dropped](bug-add-expires-after-a-checkout-beyond-a-cut.md) (fixed): it lent its time to another.
 - [A closed client's `EXPIRE` can take a later add](bug-closed-expire-takes-a-later-add.md) (open).
 - [An add that overflowed showed until it was taken back](bug-overflow-shows.md) (fixed): its home holds it back, or else it stays and answers nil.
 - [Five bugs that were given tests, and no fix](bugs-left-in-the-doors.md) (open).

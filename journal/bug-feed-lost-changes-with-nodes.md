@@ -22,7 +22,16 @@ Counting an unlisted change as a gap: every node that receives a partition has s
 **Cost.** While there is a reader, a leave takes a round trip and a sync longer for each 64 KiB of list, and readers get the leaver's changes a second time. A leaver that cannot read its list must be removed.
 The heir's list counts towards its 2 GiB, but what it files apart is bounded only by the leavers' lists and the three hours. All of it needs `V12`.
 
-**What is left.** A `DEL` that only one owner saved, whose list is then lost, is missed with no 410 if the other two never held the cart (reasoned).
-Two cures were weighed, and neither was built. A 410 whenever no list that is left is complete would follow most lost disks of a large cluster. Keeping deleted names for repair to send needs an index of them on disk.
+## A delete that one owner saved
+
+It was missed with no 410 if that owner's list was lost, and the other two had never held the cart. They were a majority, so their lists stood for the partition.
+Now no incomplete list does, and the lost one may be a stand-in's. The other cure, to keep deleted names for repair to send, needs an index of them on disk.
+
+Dropping the rule of the majority was not enough. A cursor forgot which lists were incomplete whenever it caught up with at most one member away, and that one may be the owner whose disk is lost.
+To forget only when nobody is away would, at 600 nodes, never forget, and every lost disk would then give 410. So a cursor keeps its doubts only about the partitions that have an owner away, or no complete list.
+
+**Cost.** A reader gets 410 for one lost disk, if both other owners of some partition could not list a change since it last caught up.
+While a member is away and there are doubts, each page looks through the partitions once.
 
 **Tests.** `a_cursor_outlasts_leaves_in_every_data_center_and_gets_what_only_the_leavers_listed` and `an_owner_that_missed_a_checkout_does_not_stand_for_the_lost_lists_that_had_it`. Both fail on the earlier build.
+So do `a_reader_gets_410_if_the_only_owner_that_listed_a_delete_comes_back_without_its_disk` and `a_reader_is_told_if_the_only_list_that_had_a_delete_is_lost`.

@@ -18,7 +18,7 @@ Refusing the second would [refuse a write with W nodes in reach](../docs/redis.m
 
 ## A cart that both sides began
 
-In `a_deadline_takes_the_lines_of_both_sides_that_began_its_cart`, the other side begins the cart after the deadline was given. Its lines have a later birth, and so do all that join them.
+The other side begins the cart after the deadline was given. Its lines have a later birth, and so had all that joined them, until [those took the deadline's](carts-that-meet.md).
 A cart that is begun after a checkout has a later birth too, and that is what spares it. We built a deadline that takes every later birth while a line that it saw is live. Nine of expiry's tests then failed, most for a lost add, as `an_add_whose_nodes_know_of_a_checkout_takes_no_earlier_deadline` did. A line that stays is the lesser harm.
 
 ## A full cart of decrements

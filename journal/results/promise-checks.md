@@ -946,7 +946,7 @@ The five `features` runs, 520114 to 520118, made 82,324 requests with none wrong
 | `sequences` | 520153 | 29,871 answers, 1,582 expiries, 242 histories that ended in doubt, 1,618 histories, 1,523 late retries | 2 | HGETALL gave a wrong reply (1); a read showed wrong lines (1) |
 
 - The three stories found their known issues, going by the first ten histories of each kind. But three of those twenty in `replies` began outside a cut: two as a data center's pause gave way to slow links, and one 0.6 s after a heal.
-- In `sequences`, [a line outlived its cart's deadline](../../docs/known-issues.md#a-line-can-outlive-its-carts-deadline) twice. Each came from a keyed add on the small side of a split, made after the deadline was set and followed by a keyed removal of another line.
+- In `sequences`, a line outlived its cart's deadline twice. Each came from a keyed add on the small side of a split, made after the deadline was set and followed by a keyed removal of another line.
   One may be the listed removal of a context's last line. **The other is not traced**: its removal's context showed the deadline and all three lines.
 
 The misses and the nils have since been listed among the known issues, with tests. One fix came after this check: [a deadline in `fc66c4a`'s format](../bug-old-context-revives-a-deadline.md#independent-attack) no longer dates an emptying in the future.
