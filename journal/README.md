@@ -315,7 +315,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Adds were told the sums of other turns](bug-adds-are-told-other-sums.md) (fixed): the home takes out the new units, and one tally puts them back.
 - [Adds were told other sums as their key's owners changed](bug-adds-in-a-move-get-other-sums.md) (fixed): seven causes, of which the first was a handover that did not wait for answers.
 - [A read beside an unawaited `CART.ADD` showed it too early](bug-read-shows-own-add-too-early.md) (fixed): such a read is made again.
-- [No node gives turns beside a full disk, or in a data center with no partitions](bug-no-node-gives-turns.md) (open): only an owner that can merge gives them.
+- [No node gives turns beside a full disk, or in a data center with no partitions](bug-no-node-gives-turns.md) (fixed): the first owner elsewhere that has room gives them.
 - [An add that is removed at once can answer nil](bug-removed-add-answers-nil.md) (open): the read of its line comes too late.
 - [A retry with `expires_in` took the deadline from its cart](bug-retry-drops-a-deadline.md) (fixed): saving it again made it look late.
 - [A slow write can split a watched move](bug-slow-write-splits-a-move.md) (fixed): the second key is held for less time than the first may take to save.
