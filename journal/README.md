@@ -164,6 +164,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Followers](followers.md): a holder tells only the members that read its partitions, so a cut of 600 nodes heals.
 - [Two storms fed on holders](storms-that-fed-on-holders.md): a hot key's writes stay with its owners, and a founding's reads ask only those.
 - [Telling a slow link from a cut](slow-or-cut.md): it takes one round trip, and why no store can do much better.
+- [A slow pong gives links their patience at once](presumed-round-trips.md): one round trip at any size of cluster, where it took three.
 - [The stall at a heal](heal-stall.md): a frame that was lost with its stream waited for half the length of the cut.
 - [Reads through an outage](reads-through-an-outage.md): what kept the slowest read in a hundred over 50 ms, even with processor time to spare.
 - [The promises, checked with the channel](promise-check-with-the-channel.md): 39 recorded runs lost no write, and showed an older bug that refuses writes after jumps of the clock and a heal.
