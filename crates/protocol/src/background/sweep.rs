@@ -94,7 +94,9 @@ impl Sweeper {
         let (sent, agreed) = (local.now, local.agreement.time);
         let news = local.news_for_expiry();
         local.hear_for_expiry(local.me, sent, Some(Asked { sent, agreed }), &news);
-        let earliest = earliest_due(local, self.sweep.as_ref());
+        local.horizon.wanted.take_if(|it| *it < self.horizon);
+        let due = earliest_due(local, self.sweep.as_ref());
+        let earliest = due.into_iter().chain(local.horizon.wanted).min();
         if earliest.is_none() && local.horizon.volumes.is_empty() {
             return;
         }

@@ -23,6 +23,7 @@ pub(super) fn judge(
     if is_dated && since < local.clearance(owners).horizon {
         return None;
     }
+    local.horizon.wanted = local.horizon.wanted.max(is_dated.then_some(since));
     // A large cluster cannot afford to ask every member, and may not have noticed that some are out of reach.
     if local.peers.is_large() && is_dated {
         return Some(Cause::OutOfReach);

@@ -67,6 +67,8 @@ pub(crate) struct Horizon {
     /// As [`Handover::done_before`], for this node, and for the life of its disk that is named.
     pub own_done_before: Option<(Id, Time)>,
     pub volumes: Volumes,
+    /// Reads are degraded until the horizon has passed this.
+    pub wanted: Option<Timestamp>,
 }
 
 /// What a sweep may destroy.

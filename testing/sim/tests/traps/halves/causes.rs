@@ -105,6 +105,27 @@ fn an_owner_that_has_an_edit_and_not_its_cause_gives_only_a_degraded_answer() {
 }
 
 #[test]
+fn a_cause_that_is_lost_for_good_degrades_reads_only_until_the_horizon() {
+    for nodes_per_dc in [3, 10] {
+        let (key, mut cluster) = (cart("k"), cluster_of(nodes_per_dc));
+        let [a, b, _] = cluster.owners(&key).try_into().unwrap();
+        let strangers = cluster.strangers(&key);
+        edit_across_a_cut(&mut cluster, &strangers[..1], 1, a);
+        cluster.crash(strangers[0]);
+        cluster.wipe(strangers[0]);
+        cluster.mend_all();
+        cluster.start(strangers[0]);
+        cluster.run_for(seconds(5));
+        cluster.read(b, &key);
+        cluster.run_for(seconds(10));
+        assert_eq!(cluster.shows(b, &key), "1 mug, 7 pen");
+        cluster.isolate(&strangers[1..3]);
+        cluster.run_for(seconds(10));
+        assert_eq!(cluster.shows(b, &key), "1 mug, 7 pen");
+    }
+}
+
+#[test]
 fn an_edit_leaves_nothing_in_a_copy_that_has_its_causes() {
     let (key, mut cluster) = (cart("k"), cluster_of(3));
     let [a, _, c] = cluster.owners(&key).try_into().unwrap();
