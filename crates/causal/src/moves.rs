@@ -49,14 +49,35 @@ impl Row {
         self.last_field() >= Some(MOVES_FIELD) && self.has_line(MOVES_FIELD)
     }
 
-    /// This row as a client is to see it, without what has been moved to other carts. The result must never be stored.
+    /// Whether it has a move, or a [checkout's record](crate::Taking) that hides its lines in the same way.
+    #[inline]
+    pub fn hides_lines(&self) -> bool {
+        self.has_moves() || self.has_hiding_takings()
+    }
+
+    /// This row as a client is to see it, without what has been moved to other carts or checked out. The result must never be stored.
     #[inline]
     pub fn hiding_moves(&self) -> Cow<'_, Self> {
-        if !self.has_moves() {
-            return Cow::Borrowed(self);
+        match self.hides_lines() {
+            true => {
+                Cow::Owned(self.hiding(&Moves::of(self).hidden().merge(&self.hidden_by_takings())))
+            }
+            false => Cow::Borrowed(self),
         }
-        let shown = self.merge(&Moves::of(self).hidden().superseded_in(MOVES_FIELD));
-        Cow::Owned(shown.merge(&shown.traces().superseded_in(MOVES_FIELD)))
+    }
+
+    /// The same, with only what has been checked out hidden.
+    #[must_use]
+    pub fn hiding_takings(self) -> Self {
+        match self.has_hiding_takings() {
+            true => self.hiding(&self.hidden_by_takings()),
+            false => self,
+        }
+    }
+
+    fn hiding(&self, dots: &Self) -> Self {
+        let shown = self.merge(&dots.superseded_in(MOVES_FIELD));
+        shown.merge(&shown.traces().superseded_in(MOVES_FIELD))
     }
 
     /// The dots that [`Self::hiding_moves`] has hidden in this row, as dead.

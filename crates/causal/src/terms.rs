@@ -1,7 +1,7 @@
 //! Which lines a merge moves, and what becomes of those that both carts have.
 //!
-//! The guest's row keeps its books as if every line that is moved were [grafted](Row::graft) whole. The terms only leave a part of that
-//! graft unsent.
+//! The guest's row keeps its books as if every line that is moved were [grafted](Row::graft) whole. The terms only decide what
+//! becomes of that graft in the shopper's (`sending.rs`). Below level 13 they leave a part of it unsent.
 
 mod sending;
 

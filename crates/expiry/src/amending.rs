@@ -32,6 +32,7 @@ impl Belief {
     }
 
     pub fn of(copy: &Row, delta: &Row) -> Self {
+        let (copy, delta) = (&*copy.hiding_moves(), &*delta.hiding_moves());
         let born = lines(delta).next().map(|(_, it)| it.born);
         let beside = lines(copy).find(|(dots, it)| {
             born.is_none_or(|born| born == it.born.or(Some(it.made))) && !delta.has_seen(*dots)
@@ -46,7 +47,11 @@ impl Belief {
 /// Whether a delta may stand otherwise to a deadline than its `home` took it to. `copy` has yet to merge it.
 pub fn doubts(copy: &Row, delta: &Row, home: Belief, clock: impl FnOnce() -> Timestamp) -> bool {
     // The cart may have been emptied, though neither copy alone shows that, and have a deadline which neither has.
-    if home.beside.is_some_and(|line| copy.is_dead(line)) {
+    let has_gone = |line: Dot| {
+        let is_hidden = || copy.hiding_moves().ended().has_seen_any(line.span());
+        copy.is_dead(line) || (copy.hides_lines() && is_hidden())
+    };
+    if home.beside.is_some_and(has_gone) {
         return true;
     }
     let elsewhere = home.has_a_deadline;
@@ -104,6 +109,7 @@ pub fn outline(copy: &Row) -> Row {
     let mut parts = Vec::from_iter(lines(&copy).map(line));
     parts.extend([
         copy.dead(),
+        copy.hidden_by_moves().unwrap_or_default(),
         copy.ended().superseded_in(NAME),
         copy.only_fields(FIELDS.into_iter()).without(&copy.ended()),
     ]);

@@ -6,7 +6,7 @@
 //! | Number | Means | Who saves it |
 //! |---|---|---|
 //! | 3 × a deadline | That deadline took the last lines | The sweep, as it destroys them. Until then the records show it |
-//! | One more | And it left none that a merge hides, so any line that shows is later | The same |
+//! | One more | And it left none that a merge or a checkout hides, so any line that shows is later | The same |
 //! | Two more | A line has outlived that deadline | Any copy that holds both |
 //! | 2 | No deadline has taken a line, or none that is known | The sweep. Or a copy that has 1 and a line |
 //! | 1 | A sweep that saved no epitaphs was the last to end a cart | Any copy with that sweep's mark, as it next changes |
@@ -90,7 +90,7 @@ impl Epitaph {
     pub fn after(timeline: &Timeline, row: &Row) -> Option<Self> {
         Some(match Self::by(timeline.last_end()?, row) {
             Some(expiry) if timeline.has_survivors() => expiry.with(OUTLIVED),
-            Some(expiry) if !row.has_moves() => expiry.with(LEFT_NOTHING),
+            Some(expiry) if !row.hides_lines() => expiry.with(LEFT_NOTHING),
             expiry => expiry.unwrap_or(Self::EMPTIED),
         })
     }

@@ -7,7 +7,6 @@
 //! - `signs`: what a write records that a deadline may have missed. `footing`: what is then left of that deadline.
 //! - `epitaph`: whether a key's last cart expired or was emptied.
 //! - `readings`: what several machines' clocks say together.
-//! - `takings`: what a checkout took, which its cart keeps until the sweep ends that.
 //! - `old_rows`: the stamps of carts that were stored without any.
 
 mod amending;
@@ -23,7 +22,6 @@ pub mod records;
 mod signs;
 mod spell;
 mod stamping;
-mod takings;
 #[cfg(test)]
 mod tests;
 pub mod timeline;
@@ -38,6 +36,5 @@ pub use readings::{Clocks, Evidence};
 pub use records::{DEADLINE, Deadline, is_expiry_field, may_have_expired};
 pub use signs::{after_a_login, dots_of_lines, flags, with_signs};
 pub use stamping::{Renewal, stamp_at_home, stamp_of_attempt, stamped};
-pub use takings::Taking;
 pub use timeline::{falls_due, unexpired};
 pub use writing::{Moment, cleared, complete, delta, ends_first, prepare};

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use cartwheel_causal::{Allocation, Change, Context, Lane, Plan, Row, Span, Timestamp};
+use cartwheel_causal::{Allocation, Change, Context, Lane, Plan, Row, Span, Taking, Timestamp};
 use fastrand::Rng;
 
 use super::records::Record;
@@ -17,6 +17,8 @@ use super::{
 };
 
 const SEEDS: u64 = 2000;
+/// From this seed on, every removal is a checkout, which leaves its lines live and hides them.
+const FIRST_WITH_CHECKOUTS: u64 = 1 << 32;
 const OWNERS: usize = 3;
 const NODES: usize = 5;
 const ALL: &[usize] = &[0, 1, 2, 3, 4];
@@ -37,11 +39,19 @@ struct World {
     amendments: Vec<(Pair, Row)>,
     /// These stay so, even if a checkout then turns up.
     shown_as_expired: Lines,
+    checks_out: bool,
 
     log: Vec<String>,
 }
 
 impl World {
+    fn of(seed: u64) -> Self {
+        Self {
+            checks_out: seed >= FIRST_WITH_CHECKOUTS,
+            ..Self::default()
+        }
+    }
+
     fn begin(&mut self, what: std::fmt::Arguments) -> u64 {
         self.now += STEP;
         self.log.push(format!("{}: {what}", self.now));
@@ -78,7 +88,7 @@ impl World {
             || doubts(replica, delta, Belief::of(home, delta), || now);
         let outlines = (&outline(home).merge(&outline(replica)), &Row::default());
         let review = Review {
-            delta,
+            delta: &delta.hiding_moves(),
             stamp: Some(stamp),
             renewal: None,
             ends_first,
@@ -120,10 +130,16 @@ impl World {
         let remove = |line: &u64| Change::Remove {
             field: line.to_string().as_bytes().into(),
         };
-        let changes = match clears {
+        let mut changes = match clears {
             true => vec![Change::Clear],
             false => lines.iter().map(remove).collect(),
         };
+        if self.checks_out {
+            let fields = Vec::from_iter(lines.iter().map(u64::to_string));
+            let taken = read.shown.only_fields(fields.iter().map(String::as_bytes));
+            let (request, now) = (u128::from(self.now).to_be_bytes(), Timestamp(self.now));
+            changes.push(Taking::recording(&request, &taken, now));
+        }
         self.write(nodes, Some(&read.context), changes);
         lines
     }
@@ -174,6 +190,7 @@ impl World {
             lines: lines_of(&shown),
             context: context_of(&shown, &moment),
             moment,
+            shown,
         }
     }
 
@@ -187,11 +204,12 @@ struct Read {
     lines: Lines,
     context: Context,
     moment: Moment,
+    shown: Row,
 }
 
 fn lines_of(row: &Row) -> Lines {
     let number = |(item, _)| str::from_utf8(item).unwrap().parse::<u64>().unwrap();
-    row.items().map(number).collect()
+    row.hiding_moves().items().map(number).collect()
 }
 
 fn is_degraded(nodes: Pair) -> bool {
@@ -244,7 +262,7 @@ enum Overlaps {
 
 /// One owner misses each request, and may be the home of the next.
 fn against_redis(seed: u64, overlaps: Overlaps) {
-    let (mut world, mut redis) = (World::default(), Redis::default());
+    let (mut world, mut redis) = (World::of(seed), Redis::default());
     let (random, mut reads) = (&mut Rng::with_seed(seed), Vec::new());
     for _ in 0..50 {
         let nodes = two_of(&[0, 1, 2], random);
@@ -319,7 +337,7 @@ struct Given {
 
 /// One cut, with an owner and the fallbacks on its small side. Each side keeps itself in step.
 fn across_a_cut(seed: u64) {
-    let (mut world, random) = (World::default(), &mut Rng::with_seed(seed));
+    let (mut world, random) = (World::of(seed), &mut Rng::with_seed(seed));
     let sides: [&[usize]; 2] = [&[0, 1], &[2, 3, 4]];
     let (mut kept, mut deadlines, mut checkouts) = (Lines::new(), Vec::new(), Vec::new());
     let cut = random.u8(1..5);
@@ -380,7 +398,7 @@ fn no_history_of_one_cut_loses_an_add_to_a_dropped_deadline() {
 
 /// Any two nodes may take a request.
 fn through_any_nodes(seed: u64) {
-    let (mut world, random) = (World::default(), &mut Rng::with_seed(seed));
+    let (mut world, random) = (World::of(seed), &mut Rng::with_seed(seed));
     // The lines whose nodes knew that their cart had been emptied, and that no deadline has followed.
     let (mut afresh, mut reads) = (Lines::new(), Vec::new());
     for _ in 0..random.u8(8..45) {
@@ -389,7 +407,8 @@ fn through_any_nodes(seed: u64) {
         match random.u8(..21) {
             0..8 => {
                 // A home that has never known a birth leaves it to readers, who may find a cart elsewhere.
-                let knows_a_birth = lines(&world.rows[nodes[0]]).any(|it| it.1.born.is_some());
+                let knows_a_birth =
+                    lines(&world.rows[nodes[0]].hiding_moves()).any(|it| it.1.born.is_some());
                 let judges = if knows_a_birth {
                     &nodes[..]
                 } else {
@@ -427,13 +446,21 @@ fn an_add_whose_nodes_know_of_a_checkout_takes_no_earlier_deadline() {
     (0..SEEDS).for_each(through_any_nodes);
 }
 
+#[test]
+fn checkouts_are_to_deadlines_what_removals_are() {
+    for seed in FIRST_WITH_CHECKOUTS..FIRST_WITH_CHECKOUTS + SEEDS / 4 {
+        against_redis(seed, Overlaps::None);
+        against_redis(seed, Overlaps::Repaired);
+        across_a_cut(seed);
+        through_any_nodes(seed);
+        split_against_redis(seed, false);
+    }
+}
+
 /// No deadline passes before the heal. With `any`, a request may reach any two nodes.
 fn split_against_redis(seed: u64, any: bool) {
-    let (mut world, mut redis, random) = (
-        World::default(),
-        Redis::default(),
-        &mut Rng::with_seed(seed),
-    );
+    let (mut world, mut redis, random) =
+        (World::of(seed), Redis::default(), &mut Rng::with_seed(seed));
     let sides: [&[usize]; 2] = [&[0, 1], &[2, 3, 4]];
     // The unused draw keeps each seed's history.
     let (cut, _, mut ends, mut reads) =

@@ -50,7 +50,7 @@ pub fn flags(delta: &Row, context: Option<&Context>, allocation: &Allocation) ->
     if let Some(context) = context {
         let context = signed_part(context, delta);
         let seen = context.dots().without(&context.dead());
-        dots = dots.merge(&common(&seen, &delta.ended()).seen());
+        dots = dots.merge(&common(&seen, &delta.hiding_moves().ended()).seen());
     }
     if delta.has_moves() {
         dots = dots.merge(&dots_of_lines(delta));

@@ -18,7 +18,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use cartwheel_causal::{Assignment, Dot, Row, STRING_FIELD, Span, Stamp, Timestamp};
+use cartwheel_causal::{Assignment, Dot, Row, STRING_FIELD, Span, Stamp, Taking, Timestamp};
 
 use super::records::{
     Addendum, DEADLINE, DESTROYED, Dating, FIELDS, IDLE, Lapse, Lifetime, PAST, PIN, Record,
@@ -27,7 +27,7 @@ use super::records::{
 use super::signs;
 use super::spell::{Spell, State, spells_of};
 use super::stamping::{birth_to_join, latest_birth, lines};
-use super::{Clocks, Deadline, Moment, Taking};
+use super::{Clocks, Deadline, Moment};
 
 /// While nothing can be destroyed, a cart may expire again and again. It keeps the records of this many spells, and the
 /// later ones hide what the earlier ones did.
@@ -35,7 +35,7 @@ const MOST_PAST_SPELLS: usize = 8;
 
 /// A cart's records, as they stand at one time.
 pub struct Timeline<'a> {
-    /// Lines that a merge has moved are hidden in it, and are no deadline's to take.
+    /// Lines that have been moved or checked out are hidden in it, and are no deadline's to take.
     row: Cow<'a, Row>,
     /// The row before that, if it has any.
     with_moves: Option<&'a Row>,
@@ -89,7 +89,7 @@ impl<'a> Timeline<'a> {
     fn before_any_time(stored: &'a Row) -> Self {
         let row = stored.hiding_moves();
         Self {
-            with_moves: Some(stored).filter(|row| row.has_moves()),
+            with_moves: Some(stored).filter(|row| row.hides_lines()),
             spells: spells_of(&row),
             lapses: Lapse::all_in(stored).collect(),
             hidden: Row::default(),
@@ -463,7 +463,10 @@ impl<'a> Timeline<'a> {
         }
         let dead = dead.without(&self.row.hidden_by_moves().unwrap_or_default());
         let dead = dead.merge(&common(&self.row, &dead).emptying());
-        let dead = dead.merge(&Taking::spent(&self.row, horizon));
+        let dead = dead.merge(&Taking::spent(
+            self.with_moves.unwrap_or(&self.row),
+            horizon,
+        ));
         let dead = dead.merge(&self.row.dead()).without(&over);
         let delta = dead.merge(&over.superseded_in(DESTROYED));
         (!self.row.covers(&delta)).then_some(delta)

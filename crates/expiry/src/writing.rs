@@ -49,7 +49,7 @@ pub struct Moment {
     pub spares_unseen_carts: bool,
     /// The room that expired lines take until they are destroyed.
     pub hidden_bytes: usize,
-    /// The row as it is stored, if the read hid lines that a merge has moved.
+    /// The row as it is stored, if the read hid lines that have been moved or checked out.
     pub(super) with_moves: Option<Box<Row>>,
 }
 
@@ -88,10 +88,15 @@ impl Moment {
         &self.hidden
     }
 
+    /// A row in which the records of checkouts and their lines are as they are stored. `shown` is the row that the read showed.
+    pub fn with_takings<'a>(&'a self, shown: &'a Row) -> &'a Row {
+        self.with_moves.as_deref().unwrap_or(shown)
+    }
+
     /// `shown`, the row that the read showed, with its moves and their lines as they are stored.
     pub fn revealing_moves(&self, shown: &Row) -> Row {
         match self.with_moves.as_ref().zip(shown.hidden_by_moves()) {
-            Some((stored, hidden)) => stored.merge(&shown.without(&hidden)),
+            Some((stored, hidden)) => stored.merge(&shown.without(&hidden)).hiding_takings(),
             None => shown.clone(),
         }
     }

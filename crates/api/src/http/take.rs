@@ -1,4 +1,4 @@
-//! `/v1/carts/KEY/take`: a checkout. It reads the cart, and in [its turn](node::InTurn) removes what it read and records that as a [`Taking`](cartwheel_expiry::Taking).
+//! `/v1/carts/KEY/take`: a checkout. It reads the cart, and in [its turn](node::InTurn) removes what it read and records that as a [`Taking`](cartwheel_causal::Taking).
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
@@ -106,7 +106,13 @@ async fn take(
     }
     loop {
         client.ensure_present(&found.decoded)?;
-        let (lines, write) = removal(read.key.clone(), &found, request, clock::timestamp());
+        let (lines, write) = removal(
+            read.key.clone(),
+            &found,
+            request,
+            clock::timestamp(),
+            store.handle.level().of_protocol(),
+        );
         let turn = place.turn(&found);
         match place.is_given_up() {
             Ok(is_out_of_turn) => found.degraded |= is_out_of_turn,

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use cartwheel_causal::{Change, Context, Row, Timestamp};
-use cartwheel_expiry::{DEADLINE, Taking, is_expiry_field};
+use cartwheel_causal::{Change, Context, Row, Taking, Timestamp};
+use cartwheel_expiry::{DEADLINE, is_expiry_field};
 use cartwheel_ring::Key;
 
-use crate::{Edit, Found, Write};
+use crate::{Edit, Found, Level, Write};
 
 /// How long a checkout waits for a merge out of its cart, which may have stopped for good, and how long between its reads.
 pub const MERGES_PATIENCE: Duration = Duration::from_millis(750);
@@ -17,15 +17,22 @@ pub fn meets_a_merge(found: &Found, request: &[u8; 16]) -> bool {
     let (cart, claimed) = (&*found.decoded, found.decoded.claimed());
     !found.degraded
         && cart.live_spans().any(|it| claimed.has_seen_any(it))
-        && Taking::recall(cart, request).is_none()
+        && !Taking::has_any_of(cart, request)
 }
 
 /// The lines that are the request's, and the write that takes them. A retry writes again, since the first attempt may not have been saved.
 ///
 /// It is no clear. That would repeat another checkout's removal, without the record by which that one's retry gets its lines.
-pub fn removal(key: Key, found: &Found, request: &[u8; 16], own_time: Timestamp) -> (Row, Write) {
+pub fn removal(
+    key: Key,
+    found: &Found,
+    request: &[u8; 16],
+    own_time: Timestamp,
+    level: Level,
+) -> (Row, Write) {
     let (cart, clocks) = (&*found.decoded, found.moment.clocks);
-    let (lines, context, records) = match Taking::recall(cart, request) {
+    let stored = found.moment.with_takings(cart);
+    let (lines, context, records) = match Taking::recall(stored, request) {
         Some((lines, records)) => {
             let context = Context::of(&lines);
             (lines, context, vec![records])
@@ -37,16 +44,15 @@ pub fn removal(key: Key, found: &Found, request: &[u8; 16], own_time: Timestamp)
             );
             let lines = lines.stamped_as_in(cart);
             let now = clocks.map_or(own_time, |it| it.latest);
-            let mut records = vec![Taking::recording(
-                request,
-                &Taking::beside_moves(&lines, cart),
-                now,
-            )];
+            let mut records = vec![match level >= Level::V13 {
+                true => Taking::recording(request, &lines, now),
+                false => Taking::recording_an_end(request, &lines, cart, now),
+            }];
             records.extend(cart.has_line(DEADLINE).then(|| Change::Remove {
                 field: DEADLINE.into(),
             }));
             let spent = clocks
-                .map(|it| Taking::in_the_way(cart, it.earliest))
+                .map(|it| Taking::in_the_way(stored, it.earliest))
                 .filter(|it| !it.is_empty());
             records.extend(spent.map(|it| Change::Graft(it.into())));
             (lines, found.context(), records)

@@ -1,7 +1,7 @@
 //! What a coordinator does when a read finds a cart that has, or has had, a deadline.
 
-use cartwheel_causal::{Change, Moves, Row, Timestamp};
-use cartwheel_expiry::{Epitaph, Taking};
+use cartwheel_causal::{Change, Moves, Row, Taking, Timestamp};
+use cartwheel_expiry::Epitaph;
 
 use super::records::{DESTROYED, FIELDS, Lapse, Record, shown_expiries};
 use super::timeline::Timeline;

@@ -1,7 +1,6 @@
 //! Merging rows and their receipts into this node's copies, whoever has brought them.
 
-use cartwheel_causal::Row;
-use cartwheel_expiry::Taking;
+use cartwheel_causal::{Row, Taking};
 use cartwheel_ring::Key;
 
 use super::Turn;

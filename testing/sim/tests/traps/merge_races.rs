@@ -384,7 +384,13 @@ fn max_does_not_count_on_a_line_that_the_shopper_is_removing() {
 
 /// Says how many mugs it got.
 fn check_out(cluster: &mut Cluster, host: Host, found: &Found) -> u64 {
-    let (lines, write) = take::removal(cart(GUEST), found, &[7; 16], Timestamp(0));
+    let (lines, write) = take::removal(
+        cart(GUEST),
+        found,
+        &[7; 16],
+        Timestamp(0),
+        cartwheel_protocol::Level::V13,
+    );
     let reply = cluster.ask_unrecorded(host, Request::Write(write));
     assert!(matches!(reply, Some(Reply::Saved(_))), "{reply:?}");
     lines.quantity(b"mug")

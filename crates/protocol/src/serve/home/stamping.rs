@@ -85,7 +85,7 @@ impl<'a> Stamper<'a> {
     /// Whether a write that may be retried may become the oldest of a line. The copy's own may have expired or been moved.
     fn needs_a_name(&self, write: &Wanted, stamp: Stamp) -> bool {
         let may_hide_lines =
-            || self.copy.has_moves() || stamp.born.is_none_or(|it| it >= stamp.made);
+            || self.copy.hides_lines() || stamp.born.is_none_or(|it| it >= stamp.made);
         let mut items = write.needs.iter().filter(|it| is_item(&it.field));
         write.request.is_some()
             && items

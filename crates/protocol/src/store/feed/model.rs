@@ -1,11 +1,11 @@
 //! Random lives of one key, on copies that get its changes late, in any order or all at once. The reader's last word must be the true one.
 
 use cartwheel_causal::{
-    Attempt, Change, ELEMENTS, MEMBERS, SCORED_MEMBERS, STRING_FIELD, Step, field_under,
+    Attempt, Change, ELEMENTS, MEMBERS, SCORED_MEMBERS, STRING_FIELD, Step, Taking, field_under,
     makes_a_key,
 };
 use cartwheel_expiry::timeline::Timeline;
-use cartwheel_expiry::{DEADLINE, Deadline, Evidence, Taking};
+use cartwheel_expiry::{DEADLINE, Deadline, Evidence};
 
 use super::stories::{Owner, delta, ending, last_word, words_for};
 use super::*;

@@ -128,8 +128,13 @@ impl Door {
             found = self.read(read.clone()).await?;
         }
         for times_overtaken in (0..).map_while(InTurn::insisting) {
-            let (lines, mut write) =
-                removal(cart.clone(), &found, request, merge::Door::timestamp(self));
+            let (lines, mut write) = removal(
+                cart.clone(),
+                &found,
+                request,
+                merge::Door::timestamp(self),
+                merge::Door::level(self),
+            );
             write.turn = found.basis.map(|basis| InTurn {
                 job,
                 times_overtaken,

@@ -1,0 +1,274 @@
+//! What a checkout has taken out of a cart. The cart keeps that for a while, so that a retry is given the same lines.
+//!
+//! ```text
+//! taking = tag until:8 request:16 row
+//! ```
+//!
+//! A taking is a value in a reserved field. No context has its dot, so no client's write ends it. The sweep does, or a later checkout.
+//!
+//! Attempts at one request that see none of each other's records may take different lines, and nobody knows which answer the client
+//! got. So only what they all took is the request's. A checkout therefore does not end its lines, as a removal would: reads
+//! [hide](Row::hiding_moves) what every attempt took, and that dies with the records. The rest shows under the dots that it always
+//! had, so any write that has seen it still removes it.
+//!
+//! Below level 13 a checkout ends its lines at once, and the sweep [puts the rest back](Taking::putting_back) under new dots.
+
+use std::collections::BTreeMap;
+
+use crate::moves::{among, meet};
+use crate::{Assignment, Change, Dot, MOVES_FIELD, Plan, Row, Span, TAKINGS_FIELD, Timestamp};
+use crate::{details_of, is_item};
+
+/// A retry may come after two minutes, and then take a while.
+const KEPT_FOR_MS: u64 = 300_000;
+/// One of these is stored in front of a taking, which is thus never a whole number.
+const HIDING_TAG: u8 = b'h';
+const ENDING_TAG: u8 = b'k';
+/// Stands for the request in a record that has only [aliases](Taking::noting_twins).
+const TWINS: &[u8; 16] = &[0; 16];
+/// A checkout leaves so many bytes of old records to the sweep, which waits for those beyond a split.
+const MOST_BYTES_LEFT: usize = 64 << 10;
+
+/// One attempt's, as a row has it.
+pub struct Taking<'a> {
+    dots: Span,
+    until: Timestamp,
+    /// A hash of the idempotency key.
+    request: &'a [u8; 16],
+    lines: &'a [u8],
+    /// Its write has left the lines live.
+    hides: bool,
+}
+
+/// What the attempts at one request have taken.
+struct Comparison {
+    /// The lines that any of them has.
+    all: Row,
+    /// The dots of those that not all of them have, as dead.
+    doubtful: Row,
+}
+
+impl<'a> Taking<'a> {
+    /// The change that records that a request has taken these lines. Whatever else its write removes, it leaves them live.
+    pub fn recording(request: &[u8; 16], lines: &Row, now: Timestamp) -> Change {
+        assigning(HIDING_TAG, request, lines, now)
+    }
+
+    /// The same below level 13, for lines that a read of `cart` shows, and that the write is to end. It names those that a merge
+    /// has moved, so that they are not put back.
+    pub fn recording_an_end(request: &[u8; 16], lines: &Row, cart: &Row, now: Timestamp) -> Change {
+        let moved = cart.hidden_by_moves().unwrap_or_default();
+        let lines = lines.merge(&moved.superseded_in(MOVES_FIELD));
+        assigning(ENDING_TAG, request, &lines, now)
+    }
+
+    /// What to store with new `aliases`. A row drops those of dead dots, but two attempts that each took one twin took the same.
+    pub fn noting_twins(cart: &'a Row, aliases: &Row) -> Row {
+        let is_dead = |it: &Span| cart.is_dead(it.first());
+        let dead = Row::killing(aliases.aliased_spans().filter(is_dead));
+        let has_one = |it: &Self| meet(&it.taken(), &dead);
+        let takings = Self::all_in(cart).filter(|it| !dead.is_empty() && has_one(it));
+        takings
+            .map(|it| it.until)
+            .max()
+            .map_or_else(Row::default, |until| {
+                let (timestamp, value) = (until, &encode(ENDING_TAG, TWINS, aliases, until)[..]);
+                Row::assigning(
+                    TAKINGS_FIELD,
+                    Assignment { timestamp, value },
+                    Span::named_after(value),
+                )
+            })
+    }
+
+    fn row(&self) -> Row {
+        Row::decode(self.lines).unwrap_or_default()
+    }
+
+    /// The dots of its lines, as dead.
+    fn taken(&self) -> Row {
+        Row::killing(self.row().live_spans())
+    }
+
+    fn all_in(cart: &'a Row) -> impl Iterator<Item = Self> {
+        (cart.assignments(TAKINGS_FIELD)).filter_map(|(dots, it)| Self::decode(dots, it.value))
+    }
+
+    fn decode(dots: Span, stored: &'a [u8]) -> Option<Self> {
+        let (tag, rest) = stored.split_first()?;
+        let (until, rest) = rest.split_first_chunk()?;
+        let (request, lines) = rest.split_first_chunk()?;
+        [HIDING_TAG, ENDING_TAG].contains(tag).then_some(Self {
+            dots,
+            until: Timestamp(u64::from_be_bytes(*until)),
+            request,
+            lines,
+            hides: *tag == HIDING_TAG,
+        })
+    }
+
+    /// The attempts at each request, and the aliases that the cart has or has noted.
+    fn by_request(cart: &'a Row) -> (BTreeMap<&'a [u8; 16], Vec<Self>>, Row) {
+        let mut requests = BTreeMap::<_, Vec<_>>::new();
+        Self::all_in(cart).for_each(|it| requests.entry(it.request).or_default().push(it));
+        let noted = requests.remove(TWINS).unwrap_or_default();
+        let own = Row {
+            aliases: cart.aliases.clone(),
+            ..Row::default()
+        };
+        let twins = noted.iter().fold(own, |all, it| all.merge(&it.row()));
+        (requests, twins)
+    }
+
+    fn compare(attempts: &[Self], twins: &Row) -> Comparison {
+        let each = Vec::from_iter(attempts.iter().map(Self::row));
+        let all = each.iter().fold(twins.clone(), |all, it| all.merge(it));
+        let live = Row::killing(all.live_spans());
+        let missed = each.iter().map(|it| live.without(&all.and_twins(it)));
+        let doubtful = Row::merge_all(&mut Vec::from_iter(missed));
+        Comparison { all, doubtful }
+    }
+
+    /// The dots that are hidden for the requests that are `heeded`, as dead. `cart` must be as it is stored.
+    fn hidden(cart: &'a Row, is_heeded: impl Fn(&[Self]) -> bool) -> Row {
+        let (requests, twins) = Self::by_request(cart);
+        let hiding = requests.values().filter(|it| it.iter().any(|it| it.hides));
+        let (mut taken, mut heeded, mut doubtful) = (Vec::new(), Vec::new(), Vec::new());
+        for attempts in hiding {
+            let common = match &attempts[..] {
+                [only] => only.taken(),
+                _ => {
+                    let Comparison { all, doubtful: own } = Self::compare(attempts, &twins);
+                    let common = Row::killing(all.live_spans()).without(&own);
+                    doubtful.push(own);
+                    common
+                }
+            };
+            heeded.extend(is_heeded(attempts).then(|| common.clone()));
+            taken.push(common);
+        }
+        let [taken, heeded, doubtful] =
+            [taken, heeded, doubtful].map(|mut it| Row::merge_all(&mut it));
+        // A line that returns has its price.
+        let returned = among(cart, &doubtful.without(&cart.and_twins(&taken)));
+        let items = returned.lines().map(|it| it.field).filter(|it| is_item(it));
+        let details = Vec::from_iter(items.map(details_of));
+        let details = cart.only_fields(details.iter().map(|it| &it[..]));
+        cart.ending_of(&heeded.without(&Row::killing(details.live_spans())))
+    }
+
+    /// The delta that gives the cart what only some attempts at a request have ended, unless it has that already.
+    pub fn putting_back(cart: &'a Row) -> Option<Row> {
+        let (requests, twins) = Self::by_request(cart);
+        let (mut due, mut doubles) = (Row::default(), Row::default());
+        for attempts in requests.values().filter(|it| it.len() > 1) {
+            let ended = attempts.iter().filter(|it| !it.hides).map(Self::taken);
+            let ended = Row::merge_all(&mut Vec::from_iter(ended));
+            if ended.is_empty() {
+                continue;
+            }
+            let Comparison { all, doubtful } = Self::compare(attempts, &twins);
+            due = due.merge(&all.putting_back(&among(&doubtful, &all.and_twins(&ended))));
+            // These may have been put back before they were known for twins.
+            let each_twin = all.without(&all.dead());
+            doubles = doubles.merge(&each_twin.putting_back(&Row::killing(all.aliased_spans())));
+        }
+        let surplus = among(&doubles.without(&due), cart).seen();
+        Some(due.merge(&surplus)).filter(|it| !cart.covers(it))
+    }
+
+    /// Whether the cart has a record of this request.
+    pub fn has_any_of(cart: &'a Row, request: &[u8; 16]) -> bool {
+        Self::all_in(cart).any(|it| it.request == request)
+    }
+
+    /// The lines that every attempt at a request has taken, and the change that saves the records of that again. `cart` must be as it
+    /// is stored, since hiding drops aliases.
+    pub fn recall(cart: &'a Row, request: &[u8; 16]) -> Option<(Row, Change)> {
+        let (requests, twins) = Self::by_request(cart);
+        let attempts = requests.get(request)?;
+        let Comparison { all, doubtful } = Self::compare(attempts, &twins);
+        let lines = all.before(&doubtful).stamped_as_in(&all);
+        let records = (cart.assignments(TAKINGS_FIELD))
+            .filter(|(dots, _)| attempts.iter().any(|it| it.dots == *dots))
+            .map(|(dots, stored)| Row::assigning(TAKINGS_FIELD, stored, dots));
+        Some((
+            lines,
+            Change::Graft(Row::merge_all(&mut Vec::from_iter(records)).into()),
+        ))
+    }
+
+    /// When a sweep first has something to do.
+    pub fn first_due(cart: &'a Row) -> Option<Timestamp> {
+        let until = Self::lives(cart).into_values().min()?;
+        Some(Self::putting_back(cart).map_or(until, |_| Timestamp(0)))
+    }
+
+    /// Until when each request's records are needed. They end together, since those that were left would hide more.
+    fn lives(cart: &'a Row) -> BTreeMap<&'a [u8; 16], Timestamp> {
+        let mut lives = BTreeMap::new();
+        for Self { request, until, .. } in Self::all_in(cart) {
+            let latest = lives.entry(request).or_insert(until);
+            *latest = until.max(*latest);
+        }
+        lives
+    }
+
+    /// The spent ones that a checkout ends, to make room.
+    pub fn in_the_way(cart: &'a Row, now: Timestamp) -> Row {
+        match cart.taken_bytes() > MOST_BYTES_LEFT {
+            true => Self::spent(cart, now),
+            false => Row::default(),
+        }
+    }
+
+    /// The dots of those that no retry can need once `now` has truly come, and of the lines that they hide, as dead. `cart` must be
+    /// as it is stored.
+    pub fn spent(cart: &'a Row, now: Timestamp) -> Row {
+        let lives = Self::lives(cart);
+        let is_spent = |it: &Self| lives[it.request] < now;
+        let records = Row::killing(Self::all_in(cart).filter(is_spent).map(|it| it.dots));
+        match records.is_empty() || !cart.has_hiding_takings() {
+            true => records,
+            false => records.merge(&Self::hidden(cart, |attempts| is_spent(&attempts[0]))),
+        }
+    }
+}
+
+impl Row {
+    #[inline]
+    pub(crate) fn has_hiding_takings(&self) -> bool {
+        self.last_field() >= Some(TAKINGS_FIELD) && Taking::all_in(self).any(|it| it.hides)
+    }
+
+    /// The dots that checkouts hide, as dead.
+    pub(crate) fn hidden_by_takings(&self) -> Self {
+        match self.has_hiding_takings() {
+            true => Taking::hidden(self, |_| true),
+            false => Self::default(),
+        }
+    }
+}
+
+impl Plan {
+    /// What is left of the `ending` of a write, if that is a checkout whose records hide their lines.
+    pub(crate) fn sparing_taken_lines(&self, ending: Row) -> Row {
+        let grafted = self.graft().into_iter().flat_map(Taking::all_in);
+        let own = self.assigned(TAKINGS_FIELD);
+        let own = own.and_then(|it| Taking::decode(Dot::FIRST.span(), it));
+        let hiding = grafted.chain(own).filter(|it| it.hides);
+        hiding.fold(ending, |ending, it| ending.before(&it.taken()))
+    }
+}
+
+fn assigning(tag: u8, request: &[u8; 16], lines: &Row, now: Timestamp) -> Change {
+    let until = Timestamp(now.0.saturating_add(KEPT_FOR_MS));
+    Change::Set {
+        field: TAKINGS_FIELD.into(),
+        value: encode(tag, request, lines, until).into(),
+    }
+}
+
+fn encode(tag: u8, request: &[u8; 16], lines: &Row, until: Timestamp) -> Vec<u8> {
+    [&[tag][..], &until.0.to_be_bytes(), request, &lines.encode()].concat()
+}
