@@ -14,6 +14,7 @@
 //!    than two disks go in its context, and from there with the edit. If they are over sixteen, the read shares them first. An
 //!    updated context has its write's own. A read's context, and a degraded write's, has those of removed writes too, since
 //!    its edit may take their ends across a cut. For that reason, disks that may be cut off count as one.
+//!    An object's has those of its latest puts, until every owner has them. (`serve/replica/showing.rs`)
 
 pub(crate) mod lifetime;
 mod packing;

@@ -540,7 +540,8 @@ impl Writer {
         let receipts = Vec::from_iter(self.receipts());
         if !receipts.is_empty() {
             let seen = context.dots().merge(&self.delta.ended());
-            context.records = idempotency::for_context(receipts.iter(), &seen, is_degraded);
+            let even_ended = is_degraded || self.plan.is_for_an_object;
+            context.records = idempotency::for_context(receipts.iter(), &seen, even_ended);
         }
         if is_degraded || self.may_outrun_its_cause {
             idempotency::mark_as_degraded(&mut context.records);

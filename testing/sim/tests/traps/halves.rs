@@ -301,6 +301,15 @@ fn an_edit_whose_cause_is_lost_for_good_degrades_no_read() {
 
 #[test]
 fn a_retried_put_does_not_show_beside_an_edit_that_knows_it_to_be_replaced() {
+    retry_a_replaced_put(true);
+}
+
+#[test]
+fn nor_beside_one_whose_context_came_from_the_put_that_replaced_it() {
+    retry_a_replaced_put(false);
+}
+
+fn retry_a_replaced_put(reads_again: bool) {
     let (key, mut cluster) = (cartwheel_sim::object("k"), cluster_of(1));
     let put = |value: &str, seen, w| Write {
         w,
@@ -310,8 +319,10 @@ fn a_retried_put_does_not_show_beside_an_edit_that_knows_it_to_be_replaced() {
     cluster.isolate(&[C]);
     cluster.save(A, &key, put("old", None, 2));
     let seen = cluster.read(A, &key);
-    cluster.save(A, &key, put("new", Some(seen), 2));
-    let seen = cluster.read(A, &key);
+    let mut seen = cluster.save(A, &key, put("new", Some(seen), 2));
+    if reads_again {
+        seen = cluster.read(A, &key);
+    }
     cluster.save(C, &key, put("newer", Some(seen), 1));
     assert!(!cluster.shows(C, &key).contains("old"));
     cluster.save(C, &key, put("old", None, 1));
