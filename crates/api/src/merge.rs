@@ -103,7 +103,9 @@ impl<Memory: ReplyMemory + Sync> errand::Door for Door<'_, '_, Memory> {
     ) -> Result<(Found, Option<MemoryPermit>), Failure> {
         let (outcome, permit) =
             read_within_budget(&self.store.handle, self.memory, read, bytes).await;
-        Ok((store::found(outcome)?, permit))
+        let found = store::found(outcome)?;
+        self.memory.hear_client(b'*').await;
+        Ok((found, permit))
     }
 
     async fn call(&self, request: Request) -> Option<Reply> {

@@ -8,8 +8,9 @@
 //! A connection that is half closed looks the same as one that is closed, and is treated the same. So a write that
 //! only adds is let through, as one that needs no read is: it can take nothing from the cart.
 //!
-//! A close cannot be seen while it waits behind a full socket or TLS session. Where one may do so, such a write fails: see [`Doubt`].
+//! A close cannot be seen while it waits behind a full socket or TLS session. Where one may do so, such a write waits or fails: see [`Doubt`].
 
+use std::ffi::c_int;
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,6 +18,7 @@ use std::sync::{Mutex, OnceLock};
 
 use cartwheel_causal::{Change, Row, makes_a_key};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::ioctl::{Getter, Opcode, ioctl};
 
 use crate::fields;
 use crate::limits::{Client, Rejection};
@@ -27,14 +29,24 @@ use crate::tls_stream::{Sight, TlsWatch};
 const FULL_SOCKET_BYTES: usize = 16 << 10;
 
 /// Whether a close may be waiting behind what is unread.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Doubt {
     /// Nothing reads ahead on this connection. HTTP clients send nothing behind a write before they have its answer.
     #[default]
     IfBacklogged,
     None,
+    /// The connection has stalled, and its client has acknowledged nothing since. A write that has not [waited for that](crate::limits::ReplyMemory::hear_client) fails.
+    Unheard,
     /// The connection has stalled, and could not read far enough ahead.
     Raised,
+}
+
+/// What has become of the bytes that the node has written to a socket.
+pub enum Outflow {
+    Acknowledged,
+    InFlight,
+    /// The client's kernel has room for no more, until the client reads.
+    Unread,
 }
 
 /// Whether one connection's client is still there.
@@ -93,6 +105,15 @@ impl Presence {
         unread.flatten().unwrap_or(0) as usize
     }
 
+    pub fn outflow(&self) -> Outflow {
+        let bytes = |count: fn(BorrowedFd) -> c_int| self.ask(count).unwrap_or(0);
+        match bytes(count_bytes::<UNACKNOWLEDGED>) {
+            0 => Outflow::Acknowledged,
+            all if all == bytes(count_bytes::<UNSENT>) => Outflow::Unread,
+            _ => Outflow::InFlight,
+        }
+    }
+
     /// `None` if the socket is closed.
     fn ask<T>(&self, question: impl FnOnce(BorrowedFd) -> T) -> Option<T> {
         let socket = self.socket.lock().unwrap();
@@ -105,11 +126,15 @@ impl Presence {
         *self.doubt.lock().unwrap() = doubt;
     }
 
+    pub fn is_unheard(&self) -> bool {
+        *self.doubt.lock().unwrap() == Doubt::Unheard
+    }
+
     fn is_in_doubt(&self) -> bool {
         match *self.doubt.lock().unwrap() {
             Doubt::IfBacklogged => self.has_backlog(FULL_SOCKET_BYTES),
             Doubt::None => false,
-            Doubt::Raised => true,
+            Doubt::Unheard | Doubt::Raised => true,
         }
     }
 
@@ -177,6 +202,11 @@ impl Client {
         self.ensure_may_risk(Stake::of(read, changes))
     }
 
+    /// Whether these changes would be refused, unless the client is first [heard](crate::limits::ReplyMemory::hear_client).
+    pub fn must_hear_before(&self, read: &Row, changes: &[Change]) -> bool {
+        self.presence.is_unheard() && Stake::of(read, changes) == Stake::Lines
+    }
+
     /// Call before a pipeline's write that needs no read. It must not be made without the writes before it.
     pub fn ensure_nothing_dropped(&self) -> Result<(), Failure> {
         if self.presence.has_dropped_a_write() {
@@ -185,6 +215,17 @@ impl Client {
         }
         Ok(())
     }
+}
+
+/// Linux's `SIOCOUTQ` and `SIOCOUTQNSD`. The first counts the unsent bytes too.
+const UNACKNOWLEDGED: Opcode = libc::TIOCOUTQ as Opcode;
+const UNSENT: Opcode = 0x894B;
+
+/// 0 if the kernel does not say.
+fn count_bytes<const WHICH: Opcode>(socket: BorrowedFd) -> c_int {
+    // SAFETY: both requests write one int, and change nothing.
+    #[allow(unsafe_code)]
+    unsafe { ioctl(socket, Getter::<WHICH, c_int>::new()) }.unwrap_or(0)
 }
 
 /// Whether a socket has this event, or an error. It asks the kernel, since what the runtime last heard may be out

@@ -71,6 +71,13 @@ pub struct Answer {
     pub renews: bool,
 }
 
+impl Answer {
+    /// That of its reply, if its write is saved.
+    pub fn first_byte(&self) -> u8 {
+        self.reply.as_ref().map_or(b'-', |bytes| bytes[0])
+    }
+}
+
 /// Why a command did not run.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Unfounded {

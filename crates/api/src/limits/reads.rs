@@ -82,6 +82,10 @@ pub trait ReplyMemory {
     /// pool of replies: behind another that waits for the pool, it would hold it for ever.
     fn wait_until_first(&self) -> impl Future<Output = ()> + Send;
 
+    /// Call after a read, before asking whether [the client is there](crate::presence). After a stall, a Redis connection first needs its
+    /// client to acknowledge something, and may send the `first_byte` of this request's reply for that.
+    fn hear_client(&self, first_byte: u8) -> impl Future<Output = ()> + Send;
+
     /// The caller must hold no other permit for a reply.
     fn reserve(&self, bytes: usize) -> impl Future<Output = MemoryPermit> + Send
     where
@@ -104,6 +108,8 @@ impl ReplyMemory for Arc<Client> {
     }
 
     async fn wait_until_first(&self) {}
+
+    async fn hear_client(&self, _: u8) {}
 }
 
 /// Makes a read, for which the caller has set aside the memory for a small row. `known_bytes` is the size that

@@ -52,22 +52,24 @@ pub async fn save(
     if !only_renews && may_have_expired(&saved) {
         learn_what_is_left(execution, key.clone(), &mut saved).await;
     }
+    let answers = answers(job, &saved);
     Ok(Some(Ran {
         is_renewed_late: saved.renewed == Some(Renewed::Late)
-            || (is_in_doubt && !Box::pin(renew_from_a_read(execution, key, job)).await),
-        answers: answers(job, &saved),
+            || (is_in_doubt
+                && !Box::pin(renew_from_a_read(execution, key, job, &answers[0])).await),
+        answers,
         ..Ran::default()
     }))
 }
 
 /// Runs the job's last `EXPIRE` again, as an edit. Says whether that is saved.
-async fn renew_from_a_read(execution: Execution<'_>, key: &Key, job: &Job) -> bool {
+async fn renew_from_a_read(execution: Execution<'_>, key: &Key, job: &Job, first: &Answer) -> bool {
     let mut steps = job.commands().iter().flat_map(|command| &command.steps);
     let Some(last) = steps.rfind(|step| step.is_renewal()) else {
         return true;
     };
     let job = &Job::of(Command::of(last.clone()));
-    let ran = Attempt::of(execution, key, job).edit().await;
+    let ran = Attempt::of(execution, key, job).towards(first).edit().await;
     ran.is_ok_and(|it| it.unsaved.is_none() && !it.is_renewed_late && it.answers[0].reply.is_ok())
 }
 

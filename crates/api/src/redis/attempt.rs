@@ -21,7 +21,7 @@ use super::holds::Holds;
 use super::spanning::MAX_PART_BYTES;
 use super::watch::Version;
 use crate::lifetime::check_renewal;
-use crate::limits::{MemoryPermit, Rejection, SMALL_ROW_BYTES};
+use crate::limits::{MemoryPermit, Rejection, ReplyMemory, SMALL_ROW_BYTES};
 use crate::store::{self, Failure};
 use crate::turns::{Need, Place};
 
@@ -73,6 +73,8 @@ pub struct Attempt<'a> {
     is_approved: bool,
     /// Its reads [stay within](Execution::read_within) this, and reserve nothing.
     shared_room: Option<&'a AtomicUsize>,
+    /// How the client's reply is to begin, if not as this job's first.
+    first_byte: Option<u8>,
 }
 
 impl<'a> Attempt<'a> {
@@ -84,12 +86,21 @@ impl<'a> Attempt<'a> {
             guard: None,
             is_approved: false,
             shared_room: None,
+            first_byte: None,
         }
     }
 
     /// The job runs only if its key still has that version.
     pub fn guarded_by(self, guard: Option<&'a Version>) -> Self {
         Self { guard, ..self }
+    }
+
+    /// For a job that is only a further step towards this answer.
+    pub fn towards(self, answer: &Answer) -> Self {
+        Self {
+            first_byte: Some(answer.first_byte()),
+            ..self
+        }
     }
 
     /// For a job that is read beside others, under one permit.
@@ -442,6 +453,10 @@ impl<'a> Attempt<'a> {
                 return Err(Halt::TakeApart);
             }
             if !self.is_approved {
+                if client.must_hear_before(&found.decoded, &changes) {
+                    let first_byte = self.first_byte.unwrap_or_else(|| answers[0].first_byte());
+                    self.execution.hear_client(first_byte).await;
+                }
                 let may_write = client.ensure_may_write(&found.decoded, &changes);
                 may_write.map_err(|failure| self.halt(failure))?;
             }

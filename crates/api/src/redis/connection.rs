@@ -149,11 +149,13 @@ impl Connection<'_> {
         // After a short read this finds nothing, without a system call, and saves the round that would find that out.
         let reads_again = !is_waiting && self.input.is_empty() && self.wants_input();
         let is_waiting = is_waiting || (reads_again && self.read(cx)?.is_pending());
+        self.environment.review_waits_for_the_client();
         let has_gathered = self
             .pipeline
             .gather(cx, &mut self.output, !self.input.is_empty());
         let is_ending = self.session.is_over || self.has_ended;
         self.output.keeps_last_byte = self.farewell.is_some() && !is_ending;
+        self.draw_an_acknowledgement()?;
         let sent = self.output.send(self.stream, cx)?;
         if self.pipeline.has_futures() {
             self.pipeline.announce_first(&self.output);
@@ -166,6 +168,9 @@ impl Connection<'_> {
             () => Rest::InTouch,
         };
         self.look_ahead.end_round(rest, sent.any);
+        if self.environment.awaits_the_client() {
+            self.look_ahead.keep_waiting(cx);
+        }
 
         if let Some(farewell) = &mut self.farewell {
             farewell.review(cx, has_started, is_waiting && self.input.is_empty());
@@ -207,6 +212,21 @@ impl Connection<'_> {
             cx.waker().wake_by_ref();
         }
         Poll::Pending
+    }
+
+    /// Gives the client something to acknowledge, if a write waits for that. Fails if a reply that was so begun cannot be finished.
+    fn draw_an_acknowledgement(&mut self) -> io::Result<()> {
+        if self.pipeline.has_misspoken {
+            (self.environment.client.limits).count(Rejection::Backlogged);
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
+        if self.look_ahead.needs_a_byte()
+            && self.output.is_empty()
+            && self.pipeline.send_ahead(&mut self.output).is_err()
+        {
+            self.look_ahead.give_up_waiting();
+        }
+        Ok(())
     }
 
     /// Tells the limits what the connection holds beside its permits. A large input buffer is freed once it is empty.
@@ -357,6 +377,8 @@ impl Connection<'_> {
         let depth = self.pipeline.depth();
         if depth == 0 && self.output.is_empty() {
             return true;
+        } else if self.pipeline.has_sent_ahead() {
+            return false;
         }
         let wanted = (self.held() + MAX_START_BYTES).saturating_sub(ALLOWANCE_BYTES);
         depth < MAX_DEPTH

@@ -1,5 +1,6 @@
 //! What a command that takes several steps may ask of its connection: its turn, memory, and the node's answers.
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -9,6 +10,7 @@ use std::task::Poll;
 use cartwheel_protocol::{self as node, Edit, Found, Read, Request};
 use cartwheel_ring::Key;
 use cartwheel_runtime::Stopped;
+use tokio::sync::Notify;
 
 use super::key_order::Turn;
 use super::pipeline::Finished;
@@ -27,6 +29,9 @@ pub struct Environment<'a> {
     front: Mutex<Front>,
     is_out_of_time: AtomicBool,
     writes_several_keys: AtomicBool,
+    /// The commands that [wait to hear from the client](ReplyMemory::hear_client), each with the first byte of its reply.
+    unheard: Mutex<BTreeMap<Sequence, u8>>,
+    heard: Notify,
 }
 
 /// While this lives, a connection that ends [waits for its command](super::connection).
@@ -55,6 +60,8 @@ impl<'a> Environment<'a> {
             front: Mutex::default(),
             is_out_of_time: AtomicBool::new(false),
             writes_several_keys: AtomicBool::new(false),
+            unheard: Mutex::default(),
+            heard: Notify::new(),
         }
     }
 
@@ -66,6 +73,24 @@ impl<'a> Environment<'a> {
 
     pub fn writes_several_keys(&self) -> bool {
         self.writes_several_keys.load(Relaxed)
+    }
+
+    /// Whether any command waits to hear from the client.
+    pub fn awaits_the_client(&self) -> bool {
+        !self.unheard.lock().unwrap().is_empty()
+    }
+
+    /// How this command's reply is to begin, if it is such a one.
+    pub fn first_byte_of(&self, command: Sequence) -> Option<u8> {
+        self.unheard.lock().unwrap().get(&command).copied()
+    }
+
+    /// Lets those commands go on, if their wait is over.
+    pub fn review_waits_for_the_client(&self) {
+        if self.awaits_the_client() && !self.client.presence.is_unheard() {
+            self.unheard.lock().unwrap().clear();
+            self.heard.notify_waiters();
+        }
     }
 
     /// Call when a stopping node has time only for the commands whose turn has come.
@@ -207,6 +232,19 @@ impl Execution<'_> {
 impl ReplyMemory for Execution<'_> {
     fn client(&self) -> &Arc<Client> {
         self.environment.client
+    }
+
+    async fn hear_client(&self, first_byte: u8) {
+        let Environment {
+            client,
+            unheard,
+            heard,
+            ..
+        } = self.environment;
+        while client.presence.is_unheard() {
+            unheard.lock().unwrap().insert(self.sequence, first_byte);
+            Box::pin(heard.notified()).await;
+        }
     }
 
     async fn wait_until_first(&self) {

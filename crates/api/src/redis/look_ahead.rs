@@ -5,16 +5,17 @@
 //! has unread commands does nothing more until it has read ahead into memory, and one of these has happened:
 //!
 //! - The close has come.
-//! - The flow has dried up, or keeps pausing at the end of a command, so nothing is left to hold a close back. A backlog on
-//!   a slow link pauses wherever a packet ends.
 //! - More has come than the client's kernel can have held, so the client was still writing.
-//! - There is no memory or time for more. Writes that would take something away then fail, until a reply has had time to draw a reset.
+//! - The flow has dried up, or keeps pausing at the end of a command. A backlog on a slow link pauses wherever a packet ends. This is
+//!   no proof, so writes that would take something away then wait for the client to [acknowledge a byte](suspicion).
+//! - There is no memory or time for more. Such writes then fail, until a reply has had time to draw a reset, and after that wait likewise.
 //!
 //! A connection that wakes to a socket which is already full cannot tell for how long it was. It looks in the same way, but
 //! briefly, and refuses nothing: nearly always, that is just a long pipeline. So does one that has stalled for a moment.
 //! A brief look may find a close, but never shows that there is none, so the stall is counted on through it.
 
 mod framing;
+mod suspicion;
 
 use std::collections::VecDeque;
 use std::io;
@@ -28,6 +29,7 @@ use tokio::io::ReadBuf;
 use tokio::time::{Sleep, sleep};
 
 use self::framing::Framing;
+use self::suspicion::Suspicion;
 use crate::limits::{Client, MemoryPermit};
 use crate::listener::Stream;
 use crate::presence::Doubt;
@@ -66,8 +68,7 @@ pub struct LookAhead<'a> {
     rest: Rest,
     due: Option<Cause>,
     look: Option<Look>,
-    /// After a look has failed: when the first reply was sent since.
-    doubt: Option<Option<Instant>>,
+    suspicion: Option<Suspicion>,
     chunks: VecDeque<Bytes>,
     permit: MemoryPermit,
 }
@@ -87,6 +88,15 @@ pub enum Rest {
 enum Cause {
     Burst,
     Stall,
+}
+
+/// What a look has shown of a client.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Finding {
+    /// It has closed, or is surely there.
+    Certain,
+    SeemsThere,
+    Nothing,
 }
 
 struct Look {
@@ -139,7 +149,7 @@ impl<'a> LookAhead<'a> {
             rest: Rest::InTouch,
             due: None,
             look: None,
-            doubt: None,
+            suspicion: None,
             chunks: VecDeque::new(),
             permit: MemoryPermit::empty(client),
         }
@@ -173,13 +183,40 @@ impl<'a> LookAhead<'a> {
                 self.note_touch();
             }
         }
-        if self
-            .doubt
-            .flatten()
-            .is_some_and(|reply| now - reply >= 2 * ROUND)
-        {
-            self.doubt = None;
-            self.client.presence.set_doubt(Doubt::None);
+        if let Some(suspicion) = &mut self.suspicion {
+            if suspicion.review(now, presence) {
+                self.suspicion = None;
+            }
+            self.tell_doubt();
+        }
+    }
+
+    fn tell_doubt(&self) {
+        let doubt = self
+            .suspicion
+            .as_ref()
+            .map_or(Doubt::None, Suspicion::doubt);
+        self.client.presence.set_doubt(doubt);
+    }
+
+    /// Whether writes that wait to hear from the client do so in vain, until it is sent something.
+    pub fn needs_a_byte(&self) -> bool {
+        self.suspicion.as_ref().is_some_and(Suspicion::needs_a_byte)
+    }
+
+    /// Call if there is nothing to send. They then fail.
+    pub fn give_up_waiting(&mut self) {
+        self.suspicion.iter_mut().for_each(Suspicion::refuse);
+        self.tell_doubt();
+    }
+
+    /// Call at the end of each round that leaves such a write waiting.
+    pub fn keep_waiting(&mut self, cx: &mut Context) {
+        match &mut self.suspicion {
+            Some(suspicion) if suspicion.doubt() == Doubt::Unheard => {
+                suspicion.wake_for_next_review(cx)
+            }
+            _ => cx.waker().wake_by_ref(),
         }
     }
 
@@ -188,9 +225,7 @@ impl<'a> LookAhead<'a> {
         self.rest = rest;
         if has_replied {
             self.note_touch();
-            if let Some(first_reply @ None) = &mut self.doubt {
-                *first_reply = Some(Instant::now());
-            }
+            self.suspicion.iter_mut().for_each(Suspicion::note_reply);
         }
     }
 
@@ -210,28 +245,30 @@ impl<'a> LookAhead<'a> {
         input: &[u8],
     ) -> Poll<io::Result<()>> {
         if let Some(cause) = self.due {
-            let would_have_shown = ready!(self.read_ahead(cx, stream, input, cause))?;
+            let finding = ready!(self.read_ahead(cx, stream, input, cause))?;
             match cause {
                 Cause::Burst => self.last_brief_look = Some(self.now),
                 Cause::Stall => self.note_touch(),
             }
-            if cause == Cause::Stall && !would_have_shown {
-                self.doubt = Some(None);
-                self.client.presence.set_doubt(Doubt::Raised);
+            if cause == Cause::Stall && finding != Finding::Certain {
+                let suspicion = self.suspicion.get_or_insert_default();
+                if finding == Finding::Nothing {
+                    suspicion.refuse();
+                }
+                self.tell_doubt();
             }
             (self.due, self.look) = (None, None);
         }
         Poll::Ready(Ok(()))
     }
 
-    /// Says whether a close would have shown.
     fn read_ahead(
         &mut self,
         cx: &mut Context,
         stream: &mut dyn Stream,
         input: &[u8],
         cause: Cause,
-    ) -> Poll<io::Result<bool>> {
+    ) -> Poll<io::Result<Finding>> {
         let round = match cause {
             Cause::Burst => BRIEF_ROUND,
             Cause::Stall => ROUND,
@@ -278,7 +315,7 @@ impl<'a> LookAhead<'a> {
                 return if has_room {
                     Poll::Pending
                 } else {
-                    Poll::Ready(Ok(false))
+                    Poll::Ready(Ok(Finding::Nothing))
                 };
             }
             let is_clean = (look.framing.as_ref())
@@ -294,12 +331,15 @@ impl<'a> LookAhead<'a> {
             let may_end =
                 look.brought_in_round < CHUNK_BYTES && (has_no_backlog || cause == Cause::Burst);
             if may_end || (look.rounds >= MOST_ROUNDS && !is_silent) {
-                return Poll::Ready(Ok(has_no_backlog));
+                return Poll::Ready(Ok(match has_no_backlog {
+                    true => Finding::SeemsThere,
+                    false => Finding::Nothing,
+                }));
             }
             (look.brought_in_round, look.was_behind) = (0, false);
             look.round.set(sleep(round));
         }
-        Poll::Ready(Ok(true))
+        Poll::Ready(Ok(Finding::Certain))
     }
 
     pub fn is_empty(&self) -> bool {

@@ -65,6 +65,10 @@ pub struct Pipeline<'a> {
     unsent: Vec<(Turn, Gathering, Room<'a>)>,
     /// A reply that is partly in the output. No other can be written until it is whole.
     begun: Option<Box<Begun>>,
+    /// The first byte of the next reply, if that has been sent ahead of the rest.
+    sent_ahead: Option<u8>,
+    /// That reply has come out otherwise, so no more can be sent.
+    pub has_misspoken: bool,
     /// The node had no room for a command, and the connection has not had its turn since.
     is_held_back: bool,
     next_rooms: Option<BoxFuture<'a, Vec<Room<'a>>>>,
@@ -88,6 +92,9 @@ impl Future for Running<'_> {
         self.work.poll_unpin(cx)
     }
 }
+
+/// A reply cannot be begun ahead of its command.
+pub struct NoByte;
 
 struct Queued {
     sequence: Sequence,
@@ -147,6 +154,8 @@ impl<'a> Pipeline<'a> {
             running: FuturesUnordered::new(),
             unsent: Vec::new(),
             begun: None,
+            sent_ahead: None,
+            has_misspoken: false,
             is_held_back: false,
             next_rooms: None,
             rooms: Vec::new(),
@@ -165,6 +174,26 @@ impl<'a> Pipeline<'a> {
     /// Whether more of a long reply can be made as soon as the output has room.
     pub fn is_mid_reply(&self) -> bool {
         self.begun.is_some()
+    }
+
+    /// Whether the next reply has begun before its command has ended. If that fails, the connection ends with all that are under way.
+    pub fn has_sent_ahead(&self) -> bool {
+        self.sent_ahead.is_some()
+    }
+
+    /// If the next reply's command waits to hear from the client, writes its first byte for the client to acknowledge.
+    /// Fails if it has no byte left to send.
+    pub fn send_ahead(&mut self, output: &mut Output) -> Result<(), NoByte> {
+        let head = self.places.front().filter(|_| !self.is_mid_reply());
+        let Some(byte) = head.and_then(|it| self.environment.first_byte_of(it.sequence)) else {
+            return Ok(());
+        };
+        if self.has_sent_ahead() || output.keeps_last_byte {
+            return Err(NoByte);
+        }
+        self.sent_ahead = Some(byte);
+        output.buffer.bytes.push(byte);
+        Ok(())
     }
 
     /// Ready if the next command may start.
@@ -566,6 +595,9 @@ impl<'a> Pipeline<'a> {
         let mut queued = self.places.pop_front().expect("it was just polled");
         if has_more || !self.burst.may_be_resent(queued.sequence) {
             output.buffer.forbid_resending(start_in_buffer);
+        }
+        if let Some(byte) = self.sent_ahead.take() {
+            self.has_misspoken = output.buffer.bytes.remove(start_in_buffer) != byte;
         }
         match rest {
             Some(rest) => {

@@ -91,6 +91,7 @@ impl Rename {
             image: Image::of(&holds.found[OLD].decoded),
             only_if_absent: self.only_if_absent,
         }));
+        (execution.hear_client(if self.only_if_absent { b':' } else { b'+' })).await;
         holds.renew().await?;
         (execution.environment.client).ensure_present(&holds.found[OLD].decoded)?;
         let _writing = execution.environment.write_several_keys();

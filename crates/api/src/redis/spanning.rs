@@ -254,6 +254,7 @@ async fn apply_unwatched(
     apply_all(parts, execution, holds).await
 }
 
+/// It ends by waiting to hear from the client, if any write must.
 async fn rehearse_all(
     parts: &mut [Part],
     execution: Execution<'_>,
@@ -263,6 +264,12 @@ async fn rehearse_all(
     let rehearsals = join_all(parts.iter_mut().map(|it| it.rehearse(execution, holds)));
     rehearsals.await.into_iter().collect::<Result<(), _>>()?;
     permit.resize(parts.iter().map(|it| it.reply.len()).sum());
+    let client = execution.client();
+    let may_take =
+        |it: &Part| client.must_hear_before(&holds.found[it.at].decoded, &it.outcome.changes);
+    if parts.iter().any(may_take) {
+        execution.hear_client(b'*').await;
+    }
     Ok(())
 }
 

@@ -278,7 +278,7 @@ fn a_client_that_waits_through_a_pause_is_served() -> Result<()> {
 }
 
 /// From now on nothing reaches this client, so it neither acknowledges nor resets: it is as good as cut off.
-fn deafen(redis: &Redis) -> Result<()> {
+pub fn deafen(redis: &Redis) -> Result<()> {
     const RETURN_CONSTANT: u16 = 6;
     Ok(
         SockRef::from(redis.0.get_ref()).attach_filter(&[SockFilter::new(
@@ -373,7 +373,7 @@ fn a_client_that_sends_a_long_pipeline_before_it_reads_is_served() -> Result<()>
 }
 
 /// Sends `filler` until the socket takes no more. Gives how many bytes that was.
-fn fill(mut socket: &TcpStream, filler: &[u8]) -> Result<usize> {
+pub fn fill(mut socket: &TcpStream, filler: &[u8]) -> Result<usize> {
     let (fillers, mut sent) = (filler.repeat(1000), 0);
     socket.set_nonblocking(true)?;
     while let Ok(length) = socket.write(&fillers[sent % fillers.len()..]) {

@@ -39,6 +39,7 @@ mod security;
 mod sharing;
 mod spanning;
 mod stale_reads;
+mod stalled;
 mod stock;
 mod strangers;
 mod strings;

@@ -1,8 +1,10 @@
 //! Each test is the client's kernel, the clock and the scheduler, so it says when bytes come and when the connection runs.
 
 use std::future::poll_fn;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
+
+use socket2::SockRef;
 
 use super::*;
 use crate::limits::{accept, limits};
@@ -37,6 +39,19 @@ impl<'a> Connection<'a> {
     fn wake_at(&mut self, time: Duration) -> bool {
         self.look_ahead.notice_stall(self.began + time, false, 0);
         self.look_ahead.due == Some(Cause::Stall)
+    }
+
+    fn reply(&mut self) {
+        let socket = SockRef::from(&self.socket);
+        socket.send(b":").unwrap();
+        self.look_ahead.end_round(Rest::NotReading, true);
+        self.wake_at(STALL);
+    }
+
+    /// On this kind of socket, to read a byte is to acknowledge it.
+    fn acknowledge(&mut self) {
+        self.far_end.read_exact(&mut [0]).unwrap();
+        self.wake_at(STALL);
     }
 
     async fn look(&mut self) {
@@ -118,7 +133,7 @@ async fn a_look_does_not_give_up_on_a_flow_that_the_node_itself_holds_up() {
     connection.look().await;
 }
 
-/// Says whether removals may go on after a stall, if each round brings `piece` bytes of commands that have `length` each.
+/// Says whether removals may go on once the client acknowledges a reply after a stall, if each round brings `piece` bytes of commands that have `length` each.
 async fn is_trusted_with_a_flow(length: usize, piece: usize) -> bool {
     let slot = accept(&limits(), false);
     let mut connection = Connection::new(&slot.client, Rest::NotReading);
@@ -128,6 +143,9 @@ async fn is_trusted_with_a_flow(length: usize, piece: usize) -> bool {
         connection.far_end.write_all(piece).unwrap();
         assert!(connection.wake_at(STALL));
         if connection.look_once().await {
+            assert!(!slot.client.presence.is_certain());
+            connection.reply();
+            connection.acknowledge();
             return slot.client.presence.is_certain();
         }
         sleep(ROUND).await;
@@ -143,23 +161,42 @@ async fn a_backlog_that_trickles_in_may_hide_a_close() {
 }
 
 #[tokio::test]
-async fn a_client_that_goes_on_sending_whole_commands_is_not_doubted() {
+async fn a_client_that_goes_on_sending_whole_commands_is_not_refused() {
     for length in [2_000, 20_000] {
         assert!(is_trusted_with_a_flow(length, length).await);
     }
 }
 
-mod known_issues {
-    use super::*;
+#[tokio::test]
+async fn a_backlog_on_a_link_that_falls_silent_may_hide_a_close() {
+    let slot = accept(&limits(), false);
+    let presence = &slot.client.presence;
+    let mut connection = Connection::new(&slot.client, Rest::NotReading);
+    connection.fill();
+    assert!(connection.wake_at(STALL));
+    connection.look().await;
+    assert!(!presence.is_certain(), "removals may go on");
 
-    #[tokio::test]
-    #[should_panic = "removals may go on"]
-    async fn a_backlog_on_a_link_that_falls_silent_may_hide_a_close() {
-        let slot = accept(&limits(), false);
-        let mut connection = Connection::new(&slot.client, Rest::NotReading);
-        connection.fill();
-        assert!(connection.wake_at(STALL));
-        connection.look().await;
-        assert!(!slot.client.presence.is_certain(), "removals may go on");
-    }
+    connection.wake_at(STALL);
+    assert!(presence.is_unheard() && connection.look_ahead.needs_a_byte());
+    connection.reply();
+    assert!(presence.is_unheard() && !connection.look_ahead.needs_a_byte());
+    connection.acknowledge();
+    assert!(presence.is_certain());
+}
+
+#[tokio::test]
+async fn a_refusal_ends_only_with_an_acknowledgement() {
+    let slot = accept(&limits(), true);
+    let presence = &slot.client.presence;
+    let mut connection = Connection::new(&slot.client, Rest::NotReading);
+    connection.fill();
+    assert!(connection.wake_at(STALL));
+    connection.look().await;
+    assert!(!presence.is_certain() && !presence.is_unheard());
+    connection.began = Instant::now() + ROUND;
+    connection.reply();
+    assert!(presence.is_unheard());
+    connection.acknowledge();
+    assert!(presence.is_certain());
 }

@@ -1,0 +1,162 @@
+//! After a stall with a full socket, a removal waits until its client has acknowledged a byte.
+
+use std::io::Read;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::{Cluster, Spec};
+use socket2::SockRef;
+
+use crate::abandoned::{deafen, fill};
+use crate::resp::Redis;
+use crate::{BINARY, NODE, redis, three_nodes};
+
+const PING: &[u8] = b"PING\r\n";
+/// A node that stops for this long knows that it was paused.
+const PAUSE: Duration = Duration::from_millis(700);
+/// The node has long ended its look for a close, and is far from giving up on an acknowledgement.
+const SILENCE: Duration = Duration::from_millis(1500);
+/// Each takes the mug out of `KEY`, and ends with this reply.
+const REMOVALS: [(&str, &str); 7] = [
+    ("DEL KEY", ":1"),
+    ("DEL KEYnone KEY", ":1"),
+    ("SET KEY text", "+OK"),
+    ("HGET KEY mug\r\nHDEL KEY mug", ":1"),
+    ("RENAME KEY KEYnew", "+OK"),
+    ("CART.MERGE KEYada KEY", "[:0 "),
+    (
+        "MULTI\r\nHDEL KEY mug\r\nHSET KEYto mug 1\r\nEXEC",
+        "[:1 :1]",
+    ),
+];
+
+/// A client whose commands lie in a full socket, behind which its link delivers nothing more.
+struct Stalled {
+    redis: Redis,
+    pings: usize,
+}
+
+/// Leaves the node paused, with a client for each of these pipelines.
+fn stall(cluster: &mut Cluster, pipelines: &[String]) -> Result<Vec<Stalled>> {
+    let connect = |_| {
+        let mut redis = redis(cluster)?;
+        redis.call("PING").map(|_| redis)
+    };
+    let clients = pipelines.iter().map(connect).collect::<Result<Vec<_>>>()?;
+    cluster.pause(NODE)?;
+    let stall_one = |(mut redis, commands): (Redis, &String)| {
+        SockRef::from(redis.0.get_ref()).set_send_buffer_size(64 << 10)?;
+        redis.send(format!("{commands}\r\n").as_bytes())?;
+        let pings = fill(redis.0.get_ref(), PING)? / PING.len();
+        Ok(Stalled { redis, pings })
+    };
+    let stalled =
+        (clients.into_iter().zip(pipelines).map(stall_one)).collect::<Result<Vec<_>>>()?;
+    sleep(PAUSE);
+    stalled.iter().try_for_each(|it| deafen(&it.redis))?;
+    Ok(stalled)
+}
+
+/// Gives each of the [`REMOVALS`] a key that has a mug. Returns those keys too, and a connection to another node.
+fn stall_removals(cluster: &mut Cluster) -> Result<(Vec<Stalled>, Vec<String>, Redis)> {
+    let mut shopper = Redis::connect(cluster.node("west-1").redis_addr)?;
+    let keys = Vec::from_iter((0..REMOVALS.len()).map(|it| format!("{{{it}}}")));
+    for key in &keys {
+        shopper.call(&format!("CART.ADD {key} mug 1 W 3"))?;
+    }
+    let pipelines = REMOVALS.iter().zip(&keys);
+    let pipelines = Vec::from_iter(pipelines.map(|((it, _), key)| it.replace("KEY", key)));
+    Ok((stall(cluster, &pipelines)?, keys, shopper))
+}
+
+fn mend(link: &Redis) -> Result<()> {
+    Ok(SockRef::from(link.0.get_ref()).detach_filter()?)
+}
+
+#[test]
+fn a_removal_spares_a_later_add_although_its_close_waits_behind_a_silent_link() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let (clients, keys, mut shopper) = stall_removals(&mut cluster)?;
+    drop(clients);
+    for key in &keys {
+        shopper.call(&format!("CART.ADD {key} mug 50"))?;
+    }
+    cluster.resume(NODE)?;
+    cluster.wait_for("the removals to be refused", |cluster| {
+        let mut node = cluster.client(NODE);
+        let refused = node.metric("cartwheel_client_rejections_total", &["backlogged"])?;
+        for key in &keys {
+            let mugs = shopper.say(&format!("HGET {key} mug"))?;
+            ensure!(!mugs.starts_with("-CLUSTERDOWN"));
+            assert_eq!(mugs, "51", "in {key}");
+        }
+        ensure!(refused >= keys.len() as f64);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_removal_is_made_once_its_clients_link_is_back_and_every_reply_is_whole() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let (mut clients, keys, mut shopper) = stall_removals(&mut cluster)?;
+    cluster.resume(NODE)?;
+    sleep(SILENCE);
+    clients.iter().try_for_each(|it| mend(&it.redis))?;
+    for ((client, key), (commands, last)) in clients.iter_mut().zip(keys).zip(REMOVALS) {
+        let replies = commands.lines().map(|_| client.redis.receive());
+        let reply = replies.collect::<Result<Vec<_>>>()?.pop().unwrap();
+        assert!(reply.to_string().starts_with(last), "{commands}: {reply}");
+        for _ in 0..client.pings {
+            assert_eq!(client.redis.receive()?.to_string(), "+PONG");
+        }
+        assert_ne!(shopper.say(&format!("HEXISTS {key} mug"))?, ":1");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_connection_ends_if_a_command_fails_after_its_reply_has_begun() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 1,
+        init_args: vec!["--max-cart-bytes=65536".into()],
+        ..Spec::new(BINARY)
+    })?;
+    redis(&cluster)?.call(&format!("HSET k mug 1 note {}", "x".repeat(60_000)))?;
+    let overfill = format!("HSET k mug {}", "x".repeat(10_000));
+    let client = stall(&mut cluster, &[overfill])?.remove(0).redis;
+    cluster.resume(NODE)?;
+    sleep(SILENCE);
+    mend(&client)?;
+    let mut all = Vec::new();
+    // The end may come as a reset.
+    _ = client.0.take(100).read_to_end(&mut all);
+    assert_eq!(String::from_utf8(all)?, ":");
+    assert_eq!(redis(&cluster)?.say("HGET k mug")?, "1");
+    Ok(())
+}
+
+/// Its kernel has no room for the earlier replies, and so acknowledges nothing more.
+#[test]
+fn a_removal_is_made_for_a_client_that_has_yet_to_read_its_replies() -> Result<()> {
+    const ECHOES: usize = 40;
+    let mut cluster = three_nodes()?;
+    let mut client = redis(&cluster)?;
+    client.call("CART.ADD k mug 1 W 3")?;
+    SockRef::from(client.0.get_ref()).set_send_buffer_size(1 << 20)?;
+    let echoes = format!("ECHO {}\r\n", "x".repeat(10_000)).repeat(ECHOES);
+    cluster.pause(NODE)?;
+    std::thread::scope(|scope| {
+        let sending = scope.spawn(|| client.send(format!("{echoes}DEL k\r\n").as_bytes()));
+        sleep(PAUSE);
+        cluster.resume(NODE)?;
+        sending.join().unwrap()
+    })?;
+    cluster.wait_for("the removal", |cluster| {
+        ensure!(redis(cluster)?.say("EXISTS k")? == ":0");
+        Ok(())
+    })?;
+    (0..ECHOES).try_for_each(|_| client.receive().map(drop))?;
+    assert_eq!(client.receive()?.to_string(), ":1");
+    Ok(())
+}
