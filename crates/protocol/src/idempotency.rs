@@ -14,8 +14,10 @@
 //!    than two disks go in its context, and from there with the edit. If they are over sixteen, the read shares them first. An
 //!    updated context has its write's own. A read's context, and a degraded write's, has those of removed writes too, since
 //!    its edit may take their ends across a cut. For that reason, disks that may be cut off count as one.
+//! 5. A merge carries the receipts of the writes that it moves. (`carrying.rs`)
 //!    An object's has those of its latest puts, until every owner has them. (`serve/replica/showing.rs`)
 
+pub(crate) mod carrying;
 pub(crate) mod lifetime;
 mod packing;
 

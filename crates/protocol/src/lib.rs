@@ -78,6 +78,7 @@ pub use expiry::{
     may_have_expired, unexpired,
 };
 pub use gossip::{Ports, RollCall};
+pub use idempotency::carrying::Carried;
 pub use identity::{Departure, PauseDetector, PauseEpoch};
 pub use level::Level;
 pub use listing::{List, Listed, ListedKey, Place};

@@ -15,7 +15,7 @@ use serde::Serialize;
 use smallvec::SmallVec;
 
 use crate::idempotency::Receipt;
-use crate::{Basis, Deadline, Evidence, InTurn, List, Listed, Moment, RENEWAL_GRACE};
+use crate::{Basis, Carried, Deadline, Evidence, InTurn, List, Listed, Moment, RENEWAL_GRACE};
 
 /// The driver's name for a request. Its top bit must not be set. Every request gets exactly one [`Reply`] with its ticket, unless it is abandoned.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -76,6 +76,8 @@ pub struct Read {
     pub is_hurried: bool,
     /// Give the owners the receipts that they are found to lack, so that a retry can then ask them for it.
     pub shares_receipts: bool,
+    /// Fill in [`Found::attempts`] with the key's latest receipts, for a merge to [carry](Carried).
+    pub with_receipts: bool,
     /// Whether to fill in [`Found::basis`].
     pub is_for_edit: bool,
     /// The tokens of writes that the answer must include, merged; empty for none.
@@ -98,6 +100,7 @@ impl Read {
             or_any_copy: false,
             is_hurried: false,
             shares_receipts: false,
+            with_receipts: false,
             is_for_edit: false,
             after: Row::default(),
             page: PageCursor::FIRST,
@@ -130,6 +133,8 @@ pub struct Write {
     pub only_holds: bool,
     /// It ends a merge that moved all that the cart had. Any other line came during that merge, and so begins a new cart.
     pub empties: bool,
+    /// For a graft.
+    pub carried: Carried,
     /// Gives the cart a deadline so long after the write, with no read. It must have no context and no idempotency key, and may have no changes.
     pub lifetime: Option<Duration>,
     /// The same for any write to a cart that has no `lifetime` or `turn`, from a read that the node makes.
@@ -155,6 +160,7 @@ impl Write {
             takes_turn: false,
             turn: None,
             only_holds: false,
+            carried: Carried::default(),
             empties: false,
             lifetime: None,
             expires_in: None,
@@ -254,7 +260,7 @@ pub struct Found {
     pub attempts: Attempts,
 }
 
-/// The receipts that the node has sought with a read of its own, if it found any, and the row as it is stored.
+/// The receipts that a read has sought, if it found any, and the row as it is stored.
 #[derive(Debug, Clone, Default)]
 pub struct Attempts(pub(crate) Option<Arc<(Vec<Receipt>, Arc<Row>)>>);
 

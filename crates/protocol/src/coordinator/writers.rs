@@ -24,8 +24,8 @@ use crate::message::Id;
 use crate::serve::{Checks, Claim, Delta, Findings, Stamped, Standing, Untaken, Wanted};
 use crate::store::Parcel;
 use crate::{
-    Attempts, DEADLINE, Edit, Found, Laggards, Level, Refusal, Renewed, Reply, Saved, StillWanted,
-    Ticket, Time, Write, expiry,
+    Attempts, Carried, DEADLINE, Edit, Found, Laggards, Level, Refusal, Renewed, Reply, Saved,
+    StillWanted, Ticket, Time, Write, expiry,
 };
 
 pub(super) type WriteConvoys = Convoys<Destination, Writer>;
@@ -93,6 +93,7 @@ pub(super) struct Writer {
     /// If that report needs a recount.
     pub first_doubt: Option<Box<Doubt>>,
     stamping: Stamping,
+    carried: Carried,
     /// The home that has saved it once already, and so knows which nodes are prompt.
     pub saved_by: Option<NodeId>,
 }
@@ -127,6 +128,7 @@ impl Writer {
             expires_in,
             is_still_wanted,
             empties,
+            carried,
             ..
         } = write;
         let (mut plan, value) = match edit {
@@ -173,7 +175,7 @@ impl Writer {
             writer.causes = Some(writer.causes_at(local.time().time).into());
         }
         writer.expect_its_cause();
-        writer.takes_turn = takes_turn;
+        (writer.takes_turn, writer.carried) = (takes_turn, carried);
         writer.is_still_wanted = is_still_wanted.filter(|_| gives_a_deadline);
         writer.may_follow_a_merge = may_be_outdated && !writer.plan.clears();
         if let Some(turn) = turn {
@@ -266,6 +268,7 @@ impl Writer {
             first_doubt: None,
             receipt: None,
             stamping,
+            carried: Carried::default(),
             saved_by: None,
         };
         writer.make_delta_without_dots();
@@ -387,6 +390,7 @@ impl Writer {
     pub fn weight(&self) -> usize {
         WRITE_OVERHEAD_BYTES
             + self.plan.bytes()
+            + self.carried.receipts().len() * idempotency::RECEIPT_BYTES
             + self.value.as_ref().map_or(0, Bytes::len)
             + (self.context.as_ref()).map_or(0, |it| it.run_count() + it.records.len())
     }
@@ -512,13 +516,13 @@ impl Writer {
         })
     }
 
-    /// Those that its context carries, and its own.
+    /// Those that its context or its graft carries, and its own.
     fn receipts(&self) -> impl Iterator<Item = Receipt> {
         let carried = self
             .context
             .iter()
             .flat_map(|it| idempotency::from_context(&it.records));
-        carried.chain(self.receipt())
+        (carried.chain(self.carried.receipts().iter().cloned())).chain(self.receipt())
     }
 
     /// Those of the deadlines that it replaces, if its look found them on few disks.

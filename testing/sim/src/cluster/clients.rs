@@ -294,6 +294,7 @@ impl Cluster {
                 Request::Read(Read {
                     is_hurried: false,
                     shares_receipts: false,
+                    with_receipts: false,
                     is_for_edit: false,
                     r: Some(read.r.into()),
                     strict: read.strict,

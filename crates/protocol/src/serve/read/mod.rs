@@ -506,8 +506,11 @@ impl Reading {
 
     /// For its answer, whose row as it is `stored` expiry has yet to hide anything in.
     pub fn attempts_in(&self, stored: &Arc<Row>) -> Attempts {
-        let found = || Arc::new((self.attempts.clone(), stored.clone()));
-        Attempts((!self.attempts.is_empty()).then(found))
+        let attempts = match self.read.with_receipts {
+            true => self.sharing.receipts.values(),
+            false => &self.attempts,
+        };
+        Attempts((!attempts.is_empty()).then(|| Arc::new((attempts.to_vec(), stored.clone()))))
     }
 
     /// Whether some replica that is fit to answer has answered.

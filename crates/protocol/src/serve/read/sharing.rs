@@ -23,6 +23,7 @@ use smallvec::SmallVec;
 
 use super::receipts::{Compared, Differences, Held, MAX_FETCHED};
 use super::{Answered, Reading};
+use crate::idempotency::carrying::MOST_CARRIED;
 use crate::idempotency::{self, MAX_IN_CONTEXT, Receipt, Receipts};
 use crate::readiness::Readiness;
 use crate::serve::{
@@ -298,7 +299,8 @@ impl Reading {
                 && self.answered.iter().all(is_near)
                 && self.poll.owners.iter().any(is_missing));
         let is_alone = may_be_cut_off || copies.count() < self.poll.owners.len().min(2);
-        if self.copies.len() == 1 && (!is_alone || merged.receipts().is_empty()) {
+        let needs_receipts = is_alone || self.read.with_receipts;
+        if self.copies.len() == 1 && (!needs_receipts || merged.receipts().is_empty()) {
             return Ok(None);
         }
         let shown = self.shown();
@@ -315,7 +317,10 @@ impl Reading {
                     return Err(Uncompared);
                 }
                 Stage::Polling => {
-                    let others = differences.wanted(is_in_part).without(&page);
+                    let mut others = differences.wanted(is_in_part).without(&page);
+                    if self.read.with_receipts {
+                        others = others.or(&merged.receipts().latest(MOST_CARRIED));
+                    }
                     // Those would take the room of the page's own in a reply.
                     let wanted = page.or(&others.without(&differences.extra));
                     (Stage::Fetching, self.fetch(turn, &shown, &wanted))
