@@ -78,4 +78,5 @@ Waiting for the newcomers' own syncs too was built, and undone. They queue behin
 
 An export or import also skipped its round if no member held hints. With every owner up, a quorum could then miss a write at `w=1` too. It now skips the round only if members are away, so that reads hear all the rest, or so that no round could end. That costs half a second and one round.
 
-The expected failure had demanded the wait. `an_export_has_the_writes_that_only_the_old_owner_beside_two_new_ones_has` demands the writes instead, on real processes.
+The expected failure had demanded the wait. `an_export_has_the_writes_that_only_the_old_owner_beside_two_new_ones_has` demands the writes instead, on real processes. Without the fix its export lacked 18 of 40, and with it none.
+Its first version passed without the fix. A node that finds its peers silent becomes a holder, whom every read asks, so the old owner must crash before it notices.

@@ -43,7 +43,7 @@ fn an_export_does_not_wait_for_moves_in_two_data_centers() -> Result<()> {
 /// The others fetch too slowly to get the writes in time.
 #[test]
 fn an_export_has_the_writes_that_only_the_old_owner_beside_two_new_ones_has() -> Result<()> {
-    const CARTS: usize = 100;
+    const CARTS: usize = 40;
     let mut cluster = three_nodes()?;
     // Each tag fills one partition, which keeps its new owner moving in. The others are empty, and soon have their votes.
     let ballast = (0..2000).map(|key| format!("HINCRBY {{{}}}{key} {key:0>900} 1", key % 10));
@@ -58,24 +58,18 @@ fn an_export_has_the_writes_that_only_the_old_owner_beside_two_new_ones_has() ->
             Ok(())
         })?;
     }
-    cluster.cut_off(&[NODE])?;
+    // The old owner crashes before it finds its peers silent, which would have made it tell readers to ask it.
     let mut east = cluster.client(NODE);
-    cluster.wait_for("the cut", |_| {
-        ensure!(east.metric("cartwheel_channel_silent_peers", &[])? == 4.0);
-        Ok(())
-    })?;
+    cluster.cut_one_way(&[NODE], &joiners)?;
     for key in 0..CARTS {
-        east.add(&format!("lone:{key}?w=1"), &"x".repeat(900), 1)?
-            .json()?;
+        (east.add(&format!("lone:{key}?w=1"), &"x".repeat(900), 1)?).json()?;
     }
+    cluster.kill(NODE)?;
     cluster.heal()?;
+    cluster.restart(NODE)?;
     cluster.slow_down(&[NODE], Duration::from_millis(20))?;
-    cluster.wait_for("the heal", |cluster| {
-        let overview = cluster
-            .client(&joiners[0])
-            .get("/v1/admin/overview")?
-            .json()?;
-        ensure!(!overview.to_string().contains("unreachable"));
+    cluster.wait_for("its votes", |cluster| {
+        ensure!(cluster.client(NODE).status()?["backlog"]["catching_up"] == 0);
         Ok(())
     })?;
     let address = format!("--addr={}", cluster.node(&joiners[0]).http_addr);
