@@ -1,8 +1,8 @@
 //! How many of its clients' requests a node takes on.
 //!
 //! Overload is to wait at the door, in order, where it costs nothing and slows the senders down. Inside, a write that waits
-//! for long is made short. Overload shows as a **queue**: the node is behind with its work, or requests wait for the credit of
-//! peers that answer. While there is one and requests are slow, the node holds only as many as it finishes in good time.
+//! for long is made short. Overload shows as a **queue**: the node is behind with its work or late for its turns, or requests wait
+//! for the credit of peers that answer. While there is one and requests are slow, the node holds only as many as it finishes in good time.
 //!
 //! Slowness alone is no sign of it. So requests that wait for a cut, a paused peer or a slow disk keep no others out, until the
 //! node has no [room](cartwheel_protocol::Node::room).
@@ -14,7 +14,11 @@ use cartwheel_protocol::Time;
 const WINDOW: Duration = Duration::from_millis(100);
 /// The mean wait that is put up with, beyond two round trips.
 const QUEUEING: Duration = Duration::from_millis(100);
+/// A node that is later than this for a turn has been waiting for a processor.
+const LATE_TURN: Duration = Duration::from_millis(25);
 const LOWEST_LIMIT: usize = 64;
+/// Each request that is answered in half the time allowed makes room for so many more. So the limit triples in a round trip.
+const ROOM_FROM_A_PROMPT_ANSWER: usize = 2;
 /// With so many waiting for credit the door closes at once, before any of them has shown how long it takes.
 const MOST_AWAITING_CREDIT: usize = 512;
 /// A write makes about ten pieces of work, all nodes together. So nodes that admit one for so many still catch up, and one
@@ -26,12 +30,16 @@ const WORK_FOR_EACH_REQUEST: usize = 16;
 pub(crate) struct Load {
     pub pieces_worked: usize,
     pub is_behind: bool,
+    /// Of the present turn.
+    pub lateness: Duration,
     pub awaiting_credit: usize,
     pub under_way: usize,
 }
 
 pub(crate) struct Admission {
     limit: usize,
+    /// How long a request may take.
+    allowed: Duration,
     window: Window,
 }
 
@@ -39,6 +47,8 @@ pub(crate) struct Admission {
 struct Window {
     began: Time,
     had_queue: bool,
+    /// More than the lowest limit were under way.
+    was_crowded: bool,
     answered: u32,
     took: Duration,
 }
@@ -47,13 +57,16 @@ impl Admission {
     pub fn new() -> Self {
         Self {
             limit: usize::MAX,
+            allowed: QUEUEING,
             window: Window::default(),
         }
     }
 
     /// How many requests may come in before the node next works.
     pub fn room(&mut self, load: Load) -> usize {
-        self.window.had_queue |= load.is_behind || load.awaiting_credit > 0;
+        self.window.had_queue |=
+            load.is_behind || load.lateness > LATE_TURN || load.awaiting_credit > 0;
+        self.window.was_crowded |= load.under_way > LOWEST_LIMIT;
         let room = (self.limit.saturating_sub(load.under_way))
             .min(MOST_AWAITING_CREDIT.saturating_sub(load.awaiting_credit));
         match load.is_behind {
@@ -65,6 +78,9 @@ impl Admission {
     pub fn answered(&mut self, took: Duration) {
         self.window.answered += 1;
         self.window.took += took;
+        if took < self.allowed / 2 {
+            self.limit = self.limit.saturating_add(ROOM_FROM_A_PROMPT_ANSWER);
+        }
     }
 
     /// `round_trip` is the longest, when nothing is queued.
@@ -75,10 +91,11 @@ impl Admission {
         }
         let last = std::mem::take(&mut self.window);
         self.window.began = now;
-        let allowed = (2 * round_trip() + QUEUEING) * last.answered;
+        self.allowed = 2 * round_trip() + QUEUEING;
+        let allowed = self.allowed * last.answered;
         if !last.had_queue {
             self.limit = self.limit.saturating_mul(2);
-        } else if last.took > allowed {
+        } else if last.took > allowed || (last.answered == 0 && last.was_crowded) {
             // Little's law.
             self.limit = LOWEST_LIMIT.max(allowed.div_duration_f64(length) as usize);
         } else if last.answered > 0 {
@@ -102,6 +119,7 @@ mod tests {
         inside: VecDeque<Time>,
         /// Further ones wait for credit.
         credit: usize,
+        lateness: Duration,
         admitted: usize,
     }
 
@@ -112,6 +130,7 @@ mod tests {
                 now: Time::default(),
                 inside: VecDeque::new(),
                 credit,
+                lateness: Duration::ZERO,
                 admitted: 0,
             }
         }
@@ -132,6 +151,7 @@ mod tests {
                 let room = self.admission.room(Load {
                     awaiting_credit: self.inside.len().saturating_sub(self.credit),
                     under_way: self.inside.len(),
+                    lateness: self.lateness,
                     ..Load::default()
                 });
                 self.inside.extend(vec![self.now; room.min(20)]);
@@ -177,6 +197,18 @@ mod tests {
         trial.credit = usize::MAX;
         trial.run(500, 2, 1750 * MS);
         assert!(trial.admitted >= 1000, "{}", trial.admitted);
+    }
+
+    /// Each peer of a large cluster has credit to spare, and nothing is answered for seconds.
+    #[test]
+    fn a_starved_node_closes_its_door_before_its_first_answer_and_opens_it_soon_after() {
+        let mut trial = Trial::with_credit_for(usize::MAX);
+        trial.lateness = 50 * MS;
+        trial.run(5000, 0, 20 * MS);
+        assert!(trial.admitted <= 2000, "{}", trial.admitted);
+        trial.run(200, 100, 20 * MS);
+        trial.run(1000, 100, 20 * MS);
+        assert_eq!(trial.admitted, 20_000);
     }
 
     #[test]

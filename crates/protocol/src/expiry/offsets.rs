@@ -84,8 +84,13 @@ impl Offsets {
             self.heard.clear();
         }
         if has_stepped || passed > LONGEST_STEP {
-            self.doubted = now;
+            self.doubt(now);
         }
+    }
+
+    /// The pings that are under way will take longer than they seem to.
+    pub fn doubt(&mut self, now: Time) {
+        self.doubted = now;
     }
 
     pub fn estimate(&self, own: Timestamp, now: Time) -> Estimate {

@@ -35,6 +35,8 @@ use crate::{Time, Traffic};
 
 /// How many peers are asked after a short pause, besides the fellows. The node waits for half of all that it asks.
 const ASKED_AFTER_SHORT_PAUSE: usize = 6;
+/// A check that has gone on for long sends only one question in this time.
+const PAUSE_PER_AWAITED: Duration = Duration::from_millis(12);
 /// With more absentees than a datagram has room for, the node assumes that one has been back.
 const MAX_ABSENTEES_NAMED: usize = 32;
 
@@ -269,7 +271,10 @@ impl WakeCheck {
 
     pub fn ask_if_due(&mut self, local: &mut Local) {
         if local.real_now >= self.next_ask {
-            self.next_ask = local.real_now + ASK_AGAIN_AFTER;
+            // Many that do not answer are more likely busy than lost, and must not be kept so.
+            let for_all = PAUSE_PER_AWAITED * self.awaited.len() as u32;
+            let pause = for_all.min((local.real_now - self.woke) / 2);
+            self.next_ask = local.real_now + pause.max(ASK_AGAIN_AFTER);
             ask(
                 local,
                 &Vec::from_iter(self.awaited.iter().chain(self.awaited_absentees()).copied()),

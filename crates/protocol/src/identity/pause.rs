@@ -2,11 +2,20 @@
 //!
 //! A process cannot see itself stand still. It can only see, afterwards, that it is late for a tick. Whatever
 //! stopped it (a signal, a starved processor, a suspended or reverted machine) looks the same from here.
+//!
+//! The clock that the node's patience goes by leaves pauses out. It also runs slow while the node is **starved**, and mostly
+//! waits for a processor. All that the node asks for is then late, and its peers often share the machine or the overload. To
+//! turn to others, raise alarms and make holders would only add to the work. With a slow clock it does what a prompt node would.
 
 use std::time::Duration;
 
 use crate::Time;
 use crate::timing::identity::{HICCUP, PAUSE};
+
+/// A node is starved if it waits for a processor for more than this share of its time.
+const STARVED_FROM: f64 = 0.5;
+/// The least rate of its clock.
+const SLOWEST: f64 = 1.0 / 128.0;
 
 /// How many times a process has been paused. Two that differ have a pause between them.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,6 +26,8 @@ pub struct PauseEpoch(u64);
 pub struct PauseDetector {
     epoch: PauseEpoch,
     next_tick: Time,
+    /// The share of the time that counts as running.
+    rate: f64,
 }
 
 impl PauseDetector {
@@ -24,6 +35,7 @@ impl PauseDetector {
         Self {
             epoch: PauseEpoch::default(),
             next_tick: now,
+            rate: 1.0,
         }
     }
 
@@ -34,10 +46,18 @@ impl PauseDetector {
     /// Takes note of an event at `now`, which follows one at `previous`. Returns how much of the time between
     /// the two the node was running, as far as it can tell.
     pub(crate) fn observe(&mut self, previous: Time, now: Time) -> Duration {
-        let running = (now - previous).min((self.next_tick - previous) + HICCUP);
+        let passed = ((now - previous).as_micros() as f64 * self.rate).ceil();
+        let running =
+            Duration::from_micros(passed as u64).min((self.next_tick - previous) + HICCUP);
         self.epoch = self.epoch_at(now);
         self.next_tick = self.next_tick.max(now);
         running
+    }
+
+    /// The node has lately waited for a processor for this share of its time. Says whether that, or the last, makes it starved.
+    pub(crate) fn note_wait(&mut self, share: f64) -> bool {
+        let rate = ((1.0 - share) / (1.0 - STARVED_FROM)).clamp(SLOWEST, 1.0);
+        std::mem::replace(&mut self.rate, rate).min(rate) < 1.0
     }
 
     /// The node will have another event by `next_tick`, unless it is stopped.
@@ -73,5 +93,17 @@ mod tests {
         assert_eq!(detector.observe(start, woken), millis(125));
         assert_eq!(detector.observe(woken, woken + millis(1)), millis(1));
         assert_eq!(detector.epoch_at(woken + millis(1)), after);
+    }
+
+    #[test]
+    fn only_a_node_that_mostly_waits_has_a_slow_clock_and_it_still_notices_a_pause() {
+        let start = Time::default();
+        for (share, micros) in [(0.0, 16_000), (0.5, 16_000), (0.875, 4000), (1.5, 125)] {
+            let mut detector = PauseDetector::new(start);
+            assert_eq!(detector.note_wait(share), share > 0.5);
+            let running = detector.observe(start, start + millis(16));
+            assert_eq!(running, Duration::from_micros(micros));
+            assert_ne!(detector.epoch_at(start + millis(400)), detector.epoch());
+        }
     }
 }

@@ -13,8 +13,9 @@ use crate::local::ReplyTo;
 use crate::membership::random_members;
 use crate::message::{Body, GossipMessage, RepairMessage, WakeMessage};
 use crate::parked::Parked;
-use crate::serve::{self, ToReplica};
+use crate::serve::{self, Standing, ToReplica};
 use crate::timing::identity::LONG_PAUSE;
+use crate::timing::serve::HAIL_PAUSE;
 use crate::{Destination, Message, Output, Refusal, Reply, Request, Ticket, Time, Traffic};
 
 /// Further messages are dropped. Requests are bounded by the driver, to which the node says that it is backlogged.
@@ -71,6 +72,27 @@ impl Node {
             Gate::Closing | Gate::Closed => {}
             Gate::AwaitingEntropy(finding) => *finding = Finding::Reverted,
             _ => self.conclude(Finding::Reverted),
+        }
+    }
+
+    /// Tells the node for how long its thread has `waited` for a processor, in a `window` that ends `now`. Call it ten times a second,
+    /// before any other event of that turn.
+    pub fn note_starvation(&mut self, now: Time, window: Duration, waited: Duration) {
+        if !self.pauses.note_wait(waited.div_duration_f64(window)) {
+            return;
+        }
+        let local = &mut self.local;
+        local.agreement.offsets.doubt(local.now);
+        // Reads must know of a holder's return in two real seconds.
+        for &node in local.view.present() {
+            let round = |time: Time| {
+                (time.as_micros() + u64::from(node.0 as u32)) / HAIL_PAUSE[0].as_micros() as u64
+            };
+            if round(now.saturating_sub(window)) < round(now)
+                && local.peers.link(node) == Standing::Silent
+            {
+                local.peers.channel.hail(node);
+            }
         }
     }
 

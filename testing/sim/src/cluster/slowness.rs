@@ -146,6 +146,15 @@ impl Cluster {
         machine.starving = Some(fault);
     }
 
+    /// Tells a node what its kernel would: that it has `waited` for a processor in the `window` that has just ended.
+    pub fn note_starvation(&mut self, host: Host, window: Duration, waited: Duration) {
+        if self.is_awake(host) {
+            let now = self.machines[host].clock.read(self.now);
+            let process = self.machines[host].process.as_mut().expect("it is awake");
+            process.node.note_starvation(now, window, waited);
+        }
+    }
+
     pub fn mend_cpu(&mut self, host: Host) {
         let machine = &mut self.machines[host];
         let Some(fault) = machine.starving.take() else {

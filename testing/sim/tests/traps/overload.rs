@@ -1,5 +1,7 @@
 //! Every node is short of processor time, and no node or link fails.
 
+mod starvation;
+
 use cartwheel_checker::{Read, Request};
 use cartwheel_protocol::Reads;
 use cartwheel_ring::Key;

@@ -1,0 +1,82 @@
+//! Nodes that mostly wait for a processor, and are told so by their kernels.
+
+use std::time::Duration;
+
+use cartwheel_sim::{Cluster, Cpu, Host, Kind, Shape, add, cart, millis, seconds};
+
+const WINDOW: Duration = millis(100);
+
+fn thirty() -> Cluster {
+    let shape = Shape {
+        nodes_per_dc: 10,
+        partitions: 256,
+        watches_disks: false,
+        audit: false,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    cluster.run_for(seconds(30));
+    cluster
+}
+
+/// Each of `hosts` runs for one part in `sharers` of the time.
+fn run_starved(cluster: &mut Cluster, hosts: &[Host], sharers: u32, time: Duration) {
+    for _ in 0..time.as_millis() / WINDOW.as_millis() {
+        for &host in hosts {
+            cluster.note_starvation(host, WINDOW, WINDOW - WINDOW / sharers);
+        }
+        cluster.run_for(WINDOW);
+    }
+}
+
+/// Thirty nodes share a processor on which an event takes a quarter of a millisecond.
+#[test]
+fn starved_nodes_make_no_holders() {
+    let mut cluster = thirty();
+    let hosts = Vec::from_iter(cluster.hosts());
+    let cpu = Cpu {
+        per_event: Duration::from_micros(30 * 250),
+        ..Cpu::default()
+    };
+    hosts.iter().for_each(|it| cluster.starve(*it, cpu));
+    run_starved(&mut cluster, &hosts, 30, WINDOW);
+    let begin =
+        |number: usize| cluster.begin(number % 30, &cart(&number.to_string()), add("mug", 1));
+    let writes = Vec::from_iter((0..450).map(begin));
+    run_starved(&mut cluster, &hosts, 30, seconds(25));
+    assert!(writes.iter().all(|it| cluster.says(*it) == "saved"));
+    assert_eq!(cluster.counters().get("episodes"), 0);
+}
+
+#[test]
+fn a_starved_holder_is_known_within_two_seconds_of_a_heal() {
+    let (key, mut cluster) = (cart("k"), thirty());
+    let owners = cluster.owners(&key);
+    let (holder, reader) = (owners[2], owners[0]);
+    let everybody = Vec::from_iter(cluster.hosts());
+    let away = Vec::from_iter(
+        cluster
+            .hosts()
+            .filter(|it| cluster.dc(*it) == cluster.dc(holder)),
+    );
+    cluster.isolate(&away);
+    cluster.save(holder, &key, add("mug", 1));
+    cluster.run_for(seconds(20));
+    run_starved(&mut cluster, &everybody, 100, seconds(2));
+    cluster.hold_if_any(|item| item.is_background());
+    cluster.mend_all();
+    run_starved(&mut cluster, &everybody, 100, seconds(2));
+    assert_eq!(cluster.shows(reader, &key), "1 mug");
+}
+
+#[test]
+fn a_node_that_wakes_asks_many_silent_members_less_and_less_often() {
+    let mut cluster = thirty();
+    cluster.pause(0);
+    cluster.run_for(seconds(3));
+    cluster.isolate(&[0]);
+    cluster.resume(0);
+    cluster.run_for(seconds(9));
+    let checks = cluster.sent(Kind::Check).messages;
+    assert!(checks < 1000, "{checks} questions");
+}
