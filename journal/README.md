@@ -123,6 +123,9 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An emptied guest gives nothing back](emptied-guests.md) (superseded): a clear leaves shadows in the row, so a shop's tidying up never costs the shopper a line.
 - [Edits after a merge](edits-after-a-merge.md) (superseded): a replica that has the move turns the edit back, and its entry spares the shopper's units. With the proof of what a split hides.
 - [A merge takes nothing back](taking-nothing-back.md): corrections guessed which came first, and a wrong guess lost a line. A merge now takes the tokens of the writes that it is to follow.
+- [A merge sends every line](sending-every-line.md): `max` and `plain` counted on a line of the shopper's that might have gone. They now decide only what yields to it.
+- [A graft carries receipts](carried-receipts.md): the shopper's cart pairs the twins of a retried add itself.
+- [A checkout hides its lines](hiding-taken-lines.md): what only one attempt took keeps its dots, so a removal still finds it.
 - [Details that pile up](old-details.md) (withdrawn): a second write removed a line's oldest details, which let a clock choose what is kept.
 - [Listing keys](listing.md): a cursor is a partition and a position, so a scan can go on through any node while the ring changes.
 - [Writes that fit were refused as full](bug-refused-as-full.md): a rival's string and expired lines counted against them.
@@ -203,7 +206,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A machine started nodes of the old cluster beside a restore](bug-machine-passes-over-a-restore.md) (fixed): it now refuses, and new nodes that their seeds reject take no writes.
 - [An export lacked a value that was renamed onto another key](bug-export-misses-a-rename.md) (fixed): its second pass now takes changed values too.
 - [A replaced twin's trace passed for a line](bug-trace-passes-for-a-line.md) (fixed): a store now ends it.
-- [A move could leave a line in neither cart](bug-move-leaves-a-line-in-neither-cart.md) (fixed, but for one case): a line now leaves its cart only if the other has it.
+- [A move could leave a line in neither cart](bug-move-leaves-a-line-in-neither-cart.md) (fixed): a line now leaves its cart only if the other has it.
 - [A memory snapshot can lose a saved write](bug-revert-loses-a-write.md) (fixed, unless the node's witness is put back too: then writes that look alike, which no bounded row can tell apart, can be lost, and an older removal can miss its item).
 - [After a revert, a saved decrement is undone where its units have moved](bug-moved-units-come-back.md) (fixed).
 - [After a revert, a pile with many issuers loses even its last put](bug-pile-of-many-lanes-loses-a-put.md) (fixed, but for one case): they share 64 hashes.
@@ -324,13 +327,13 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A gap in the change log let an old disk vote](bug-gap-in-the-change-log.md) (fixed): a dropped range now takes the batch's own entries.
 - [An owner showed both attempts after fetching from a stand-in](bug-backfill-without-receipts.md) (fixed): no row travels without its receipts.
 - [A retry brought back an item that a read had shown among many](bug-many-attempts-shown-from-memory.md) (fixed): such a read waits for the disk.
-- [With an owner down, a login leaves lines with the guest](bug-login-leaves-lines-with-the-guest.md) (open): its answers now say so. Dropping them at the next login lost lines.
+- [With an owner down, a login leaves lines with the guest](bug-login-leaves-lines-with-the-guest.md) (fixed from level 13): its answers now say so. Dropping them at the next login lost lines.
 - [A merge's retry took the next guest's line](bug-merge-retry-takes-a-later-line.md) (no store can avoid it): to give it back did more harm.
 - [A chain of merges kept a removed line](bug-second-merge-outruns-a-correction.md) (superseded): a move from a split now stays open for 20 s longer.
 - [A line that was saved for later missed its removal](bug-saved-for-later-keeps-a-removed-line.md) (superseded): a move of some items no longer takes that for an emptying.
 - [A merge with `max` kept units that the guest had removed](bug-max-is-not-corrected.md) (superseded): a move now records what was not sent.
 - [A login that was sent twice brought a retried add twice](bug-double-login-doubles-an-add.md) (fixed): an attempt now claims anew when a twin turns up.
-- [A merge with `max` left details that outlived their line](bug-max-leaves-details.md) (fixed): it now sends them only with a unit.
+- [A merge with `max` left details that outlived their line](bug-max-leaves-details.md) (superseded): it now sends them only with a unit.
 - [A merge with a reused key got 200 and moved nothing](bug-reused-key-skips-a-merge.md) (fixed): it now gets 422.
 - [A large checkout's token could not be sent back](bug-token-of-a-large-checkout.md) (fixed): it named every line.
 - [Retiring a data center let an old disk vote](bug-retiring-lets-an-old-disk-vote.md) (fixed).

@@ -1,6 +1,6 @@
 # With an owner down, a login leaves lines with the guest
 
-*2027-01-09. Status: open, though the answers now say so. Found by independent testing by a model, of the core.*
+*2027-01-09. Status: fixed from level 13, where [a merge sends every line](sending-every-line.md). Found by independent testing by a model, of the core.*
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A merge with `max` or `plain` lost units as the shopper's cart expired
 
-*2027-01-09. Status: fixed.*
+*2027-01-09. Status: fixed. From level 13 [nothing is left unsent](sending-every-line.md), so this rule is idle.*
 
 **Found by** independent testing by a model, of the clients' interfaces.
 

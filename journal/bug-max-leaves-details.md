@@ -1,6 +1,6 @@
 # A merge with `max` left details that outlived their line
 
-*2027-01-09. Status: fixed. Found by independent testing by a model, of carts.*
+*2027-01-09. Status: superseded from level 13, where [details come with their units](sending-every-line.md). Found by independent testing by a model, of carts.*
 
 ## How it showed
 

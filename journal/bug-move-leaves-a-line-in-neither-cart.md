@@ -1,6 +1,6 @@
 # A move could leave a line in neither cart
 
-*2027-01-09. Status: fixed, but for one case. Found by independent testing by a model, of carts and of suspected losses.*
+*2027-01-09. Status: fixed. From level 13 [a merge sends every line](sending-every-line.md), which closes what remained. Found by independent testing by a model, of carts and of suspected losses.*
 
 ## How it showed
 

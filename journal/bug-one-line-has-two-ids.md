@@ -1,6 +1,6 @@
 # Two checkouts can get one line under two ids
 
-*2027-01-09. Status: fixed for a resent add, and open for an older one. Found by independent testing by a model, of carts and of clients.*
+*2027-01-09. Status: fixed for a resent add, and no store can avoid the rest. Found by independent testing by a model, of carts and of clients.*
 
 ## How it showed
 
@@ -23,7 +23,9 @@ A name costs 9 bytes for as long as its write is live.
 
 No single id can do. One side sells the first of two adds and later the second, which must have different ids. The other side sells both at once, and its id would have to equal each. The answer needs an id for each write, and a row does not know where one write ends.
 
-Attempts in two periods still get two ids, which for a retry after 5 s is 1 in 1,440. So do twins that each side has merged into another cart, since a graft carries no name.
+Attempts in two periods still get two ids, which for a retry after 5 s is 1 in 1,440. No rule avoids that. A side that may know nothing of the cart's past has only the key and its clock, and if all times two minutes apart gave one name, so would times a day apart.
+
+Twins that each side had merged into another cart got two ids until level 13, since [when](carried-receipts.md#names) a graft carries names.
 
 We did not take the id from the write's receipt. Each node forgets those at a time of its own, so carts of that age would get two ids where they now get one.
 

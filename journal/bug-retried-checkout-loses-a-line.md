@@ -1,6 +1,6 @@
 # A retried checkout left a line in no order and no cart
 
-*2027-01-09. Status: fixed. Found by independent testing by a model, which checked a record of clients' requests.*
+*2027-01-09. Status: fixed. From level 13 [a checkout hides its lines](hiding-taken-lines.md), which closes what remained. Found by independent testing by a model, which checked a record of clients' requests.*
 
 ## How it showed
 

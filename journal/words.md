@@ -15,6 +15,7 @@
 | **Fallback** | A node that stores a write in place of an owner that is not answering. Counting it towards W is a *sloppy quorum*. Old commits call any fallback a *stand-in*. |
 | **Stand-in** | A fallback that keeps a partition's rows for as long as the partition has fewer than N owners. |
 | **Graft** | The write that adds one cart's lines to another. Its dots are worked out from the source's, so two grafts of one unit count once. A **move** is the record of one that release 0.3.0 left in the source's row. |
+| **Standby** | A value that a merge brings in case the shopper has none. It shows only while she has none. |
 | **Lease** | One owner's permission for another to cast its vote in reads, for a fraction of a second. The first is the *grantor*, and the second the *holder*. Version 0.1 used the word for an allocation of dots. |
 | **Timekeeper** | A node on another machine in a holder's data center, whose clock times the holder's leases too. The holder asks it before each local read, and before it confirms a write. |
 | **Hint**, **handoff** | A hint is the data that a fallback holds for an owner. Handoff gives it to the owners, after which the fallback *releases* (deletes) its copy. A previous owner hands off its partitions in the same way. |
