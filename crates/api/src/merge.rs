@@ -1,5 +1,7 @@
 //! A [merge](errand) as a front door runs it: within its client's memory, and after its connection's own writes.
 
+use std::time::Duration;
+
 use cartwheel_causal::{KeyType, Row, Terms, Timestamp};
 use cartwheel_protocol::errands::merge as errand;
 pub use cartwheel_protocol::errands::merge::Inexact;
@@ -68,10 +70,11 @@ impl Merge {
     }
 }
 
-struct Door<'a, 'b, Memory> {
-    store: &'a Store,
-    memory: &'a Memory,
-    own_writes: &'a OwnWrites<'b>,
+/// Checkouts go through it too.
+pub struct Door<'a, 'b, Memory> {
+    pub store: &'a Store,
+    pub memory: &'a Memory,
+    pub own_writes: &'a OwnWrites<'b>,
 }
 
 impl<Memory: ReplyMemory + Sync> errand::Door for Door<'_, '_, Memory> {
@@ -94,6 +97,10 @@ impl<Memory: ReplyMemory + Sync> errand::Door for Door<'_, '_, Memory> {
 
     fn timestamp(&self) -> Timestamp {
         clock::timestamp()
+    }
+
+    async fn pause(&self, time: Duration) {
+        tokio::time::sleep(time).await;
     }
 
     async fn read_guest(

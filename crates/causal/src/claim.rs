@@ -21,8 +21,10 @@
 //! that was saved before it. `tests/merges.rs` tries every order of these steps, and `tests/split_merges.rs` adds the splits.
 
 mod receiver;
+mod unfinished;
 
 pub use receiver::Receiver;
+pub use unfinished::Unfinished;
 
 use crate::encoding::{Malformed, put, take};
 use crate::graft::derived_actor;
@@ -40,7 +42,7 @@ const FIRM_TAG: u8 = b'c';
 /// When one cart has so many claims on a guest, its next claim takes the place of them all.
 const MOST_CLAIMS: usize = 32;
 
-/// A claim knows a cart's key by its hash, so that one which is never settled does not keep a shopper's name.
+/// Claims are compared by this. Only one that may go ahead also [names](Unfinished) its cart.
 type CartHash = [u8; 16];
 
 /// One attempt to move a guest's lines into a cart.
@@ -66,6 +68,10 @@ pub struct Attempt {
     pub terms: Terms,
     /// The dots that its client knows to have ended, which a read may yet show.
     pub known_ended: Row,
+    /// Whether its claims may say how to finish it.
+    pub names_its_cart: bool,
+    /// The request of the stopped attempt for which it stands in.
+    finishes: Option<u64>,
 }
 
 /// The latest claim that an attempt has made.
@@ -92,6 +98,7 @@ struct Entry {
     dot: Span,
     claim: Claim,
     standing: Standing,
+    unfinished: Option<Unfinished>,
 }
 
 impl Standing {
@@ -170,7 +177,14 @@ impl Attempt {
             sends_every_line: false,
             terms: Terms::default(),
             known_ended: Row::default(),
+            names_its_cart: false,
+            finishes: None,
         }
+    }
+
+    /// Makes it a retry of a stopped merge, which moves only what that has claimed.
+    pub fn finishes(&mut self, merge: &Unfinished) {
+        self.finishes = Some(merge.request);
     }
 
     /// Whether its next read may let it move lines.
@@ -271,10 +285,11 @@ impl Attempt {
         self.claiming(lines, &replaced, standing)
     }
 
-    /// The live lines and details. After a merge with the same key has finished, only those that are half moved.
+    /// The live lines and details. After a merge with the same key has finished, or to finish another's, only those that are half moved.
     fn wanted(&self, guest: &Row, ours: &[&Entry]) -> Row {
         let lines = live_lines(guest, &self.terms).before(&guest.and_twins(&self.known_ended));
-        if self.receipt.is_none() || !guest.covers(&Row::killing(self.receipt)) {
+        let has_finished = self.receipt.is_some() && guest.covers(&Row::killing(self.receipt));
+        if !has_finished && self.finishes.is_none() {
             return lines;
         }
         let own = self.withdrawal();
@@ -325,7 +340,8 @@ impl Attempt {
     }
 
     fn request(&self) -> u64 {
-        self.receipt.map_or(0, |it| it.lane.0) ^ u64::from(self.terms.fingerprint())
+        let own = || self.receipt.map_or(0, |it| it.lane.0) ^ u64::from(self.terms.fingerprint());
+        self.finishes.unwrap_or_else(own)
     }
 
     fn claiming(&mut self, lines: &Row, replaced: &[&Entry], standing: Standing) -> Step {
@@ -338,9 +354,13 @@ impl Attempt {
             stored.dropped = stored.dropped.merge(&other.claim.dropped);
             parts.push(Row::killing([other.dot]));
         }
+        let mut value = stored.encode(standing);
+        if self.names_its_cart && !matches!(standing, Standing::Proposed(_)) {
+            Unfinished::encode(&self.shopper, &self.terms, lines, &mut value);
+        }
         let assignment = Assignment {
             timestamp: Timestamp::default(),
-            value: &stored.encode(standing),
+            value: &value,
         };
         parts.push(Row::assigning(CLAIMS, assignment, dot));
         let proposed_at = match (&self.held, standing) {
@@ -410,14 +430,6 @@ impl Attempt {
     }
 }
 
-impl Row {
-    /// The dots that merges have set out to move from this cart, as dead.
-    #[must_use]
-    pub fn claimed(&self) -> Self {
-        Self::merge_all(&mut Vec::from_iter(claims_in(self).map(|it| it.claim.dots)))
-    }
-}
-
 fn is_movable(field: &[u8]) -> bool {
     is_item(field) || item_detailed_by(field).is_some()
 }
@@ -472,8 +484,9 @@ fn replaceable<'a>(mut ours: Vec<&'a Entry>, rivals: &[&Entry]) -> Vec<&'a Entry
 fn claims_in(guest: &Row) -> impl Iterator<Item = Entry> {
     let claims = guest.live_runs().filter(|(label, _)| label.field == CLAIMS);
     claims.filter_map(|(label, dot)| {
-        let (claim, standing) = Claim::decode(label.assignment()?.value).ok()?;
+        let (claim, standing, rest) = Claim::decode(label.assignment()?.value).ok()?;
         Some(Entry {
+            unfinished: Unfinished::decode(rest, claim.request).ok(),
             dot,
             claim,
             standing,
@@ -488,7 +501,7 @@ fn hash<const BYTES: usize>(purpose: &str, parts: &[&[u8]]) -> [u8; BYTES] {
     hash
 }
 
-/// `claim = tag ballot? cart (length row){3} request:8?`. A firm one has no ballot. Version 0.2.0 writes no request, and ignores one.
+/// `claim = tag ballot? cart (length row){3} (request:8 unfinished?)?`. A firm one has no ballot. Version 0.2.0 writes no request, and ignores one.
 impl Claim {
     fn encode(&self, standing: Standing) -> Vec<u8> {
         let mut out = vec![match standing {
@@ -508,7 +521,8 @@ impl Claim {
         out
     }
 
-    fn decode(mut bytes: &[u8]) -> Result<(Self, Standing), Malformed> {
+    /// Also gives the bytes after the request.
+    fn decode(mut bytes: &[u8]) -> Result<(Self, Standing, &[u8]), Malformed> {
         let standing = match *bytes.split_off_first().ok_or(Malformed)? {
             PROPOSED_TAG => Standing::Proposed(take(&mut bytes)?),
             ACCEPTED_TAG => Standing::Accepted(take(&mut bytes)?),
@@ -527,6 +541,6 @@ impl Claim {
             dropped: row()?,
             request: rest.first_chunk().map_or(0, |it| u64::from_le_bytes(*it)),
         };
-        Ok((claim, standing))
+        Ok((claim, standing, rest.get(8..).unwrap_or_default()))
     }
 }

@@ -198,6 +198,15 @@ impl<'a> Taking<'a> {
         ))
     }
 
+    /// Each record of another request: its dot, that request, and the dots that it has taken, as dead.
+    pub fn of_others(
+        cart: &'a Row,
+        own: &[u8; 16],
+    ) -> impl Iterator<Item = (Span, &'a [u8; 16], Row)> {
+        let others = Self::all_in(cart).filter(move |it| it.request != own && it.request != TWINS);
+        others.map(|it| (it.dots, it.request, it.taken()))
+    }
+
     /// When a sweep first has something to do.
     pub fn first_due(cart: &'a Row) -> Option<Timestamp> {
         let until = Self::lives(cart).into_values().min()?;

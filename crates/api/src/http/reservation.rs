@@ -90,7 +90,7 @@ impl Reservation {
         Response::from_parts(head, Body::from(permit.cover(extract::body(body).await)))
     }
 
-    fn replace(&self, permit: Option<MemoryPermit>) -> Option<MemoryPermit> {
+    pub(super) fn replace(&self, permit: Option<MemoryPermit>) -> Option<MemoryPermit> {
         std::mem::replace(&mut self.permit.lock().unwrap(), permit)
     }
 }

@@ -1,18 +1,15 @@
-//! `/v1/carts/KEY/take`: a checkout. It reads the cart, and in [its turn](node::InTurn) removes what it read and records that as a [`Taking`](cartwheel_causal::Taking).
+//! `/v1/carts/KEY/take`: a checkout. A [`Checkout`] has the rules.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::sync::Arc;
-use std::time::Instant;
 
 use axum::Json;
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use cartwheel_causal::Row;
-use cartwheel_protocol::errands::take::{MERGES_PATIENCE, PAUSE, meets_a_merge, removal};
-use cartwheel_protocol::{self as node, Edit, Evidence, Found, Read, Refusal, Reply, Write};
+use cartwheel_protocol::errands::checkout::Checkout;
 use cartwheel_ring::Key;
-use cartwheel_runtime::clock;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -21,8 +18,8 @@ use super::parameters::{KeyPath, ReadQuery, WriteQuery};
 use super::{Cart, Problem, Reservation};
 use crate::check::{self, Wrong};
 use crate::listener::Shared;
-use crate::store::{self, Failure, Store};
-use crate::turns::{Need, Place};
+use crate::merge::Door;
+use crate::own_writes::OwnWrites;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields, expecting = "an object")]
@@ -42,7 +39,7 @@ struct Taken<'a> {
 
 /// Check a cart out
 ///
-/// It removes exactly what it returns. Of two requests in one data center, only one gets a line. After a 503 or no answer, send it again.
+/// It removes exactly what it returns. Unless an answer says `degraded`, no two requests or merges get one line. After a 503 or no answer, send it again.
 #[utoipa::path(
     post, path = "/v1/carts/{key}/take", tag = "carts",
     params(
@@ -68,92 +65,21 @@ pub async fn take_cart(
     };
     let request = short_hash([key.as_bytes(), check::idempotency_key(id)?]);
     let (w, read) = (query.w, query.read(&store.checker, key.clone())?);
-    let read = Read {
-        evidence: Evidence::Clocks,
-        is_for_edit: true,
-        ..read
+    let door = Door {
+        store,
+        memory: reservation.client(),
+        own_writes: &OwnWrites::new(&shared.limits),
     };
-    let (found, token) = take(store, &reservation, read, w, &request)
-        .await
-        .map_err(Problem::of_repeatable)?;
+    let checkout = Checkout { read, w, request };
+    let taken = (checkout.run(&door, rand::random()).await).map_err(Problem::of_repeatable)?;
+    reservation.replace(taken.permit);
+    let signer = store.checker.keys.signer();
     Ok(Json(Taken {
-        cart: Cart::new(store, &key, &found),
-        ids: ids(&key, &found.decoded),
-        token,
+        cart: Cart::new(store, &key, &taken.found),
+        ids: ids(&key, &taken.found.decoded),
+        token: signer.sign_token(key.as_bytes(), &taken.token),
     })
     .into_response())
-}
-
-/// Gives a read that has only what was taken, and the removal's token.
-async fn take(
-    store: &Store,
-    reservation: &Reservation,
-    read: Read,
-    w: Option<usize>,
-    request: &[u8; 16],
-) -> Result<(Found, String), Failure> {
-    let client = reservation.client();
-    let mut place = Place::new(match read.strict {
-        true => Need::Required,
-        false => Need::Preferred,
-    });
-    let mut found = reservation.read(store, read.clone()).await?;
-    let began = Instant::now();
-    while meets_a_merge(&found, request) && began.elapsed() < MERGES_PATIENCE {
-        drop(found);
-        tokio::time::sleep(PAUSE).await;
-        found = reservation.read(store, read.clone()).await?;
-    }
-    loop {
-        client.ensure_present(&found.decoded)?;
-        let (lines, write) = removal(
-            read.key.clone(),
-            &found,
-            request,
-            clock::timestamp(),
-            store.handle.level().of_protocol(),
-        );
-        let turn = place.turn(&found);
-        match place.is_given_up() {
-            Ok(is_out_of_turn) => found.degraded |= is_out_of_turn,
-            Err(failure) => {
-                let pass = Write {
-                    turn,
-                    ..Write::of(read.key, Edit::Cart(Vec::new()))
-                };
-                _ = client.call(&store.handle, node::Request::Write(pass)).await;
-                return Err(failure);
-            }
-        }
-        let write = Write {
-            w,
-            turn,
-            takes_turn: true,
-            ..write
-        };
-        match client
-            .call(&store.handle, node::Request::Write(write))
-            .await
-        {
-            Ok(Reply::Found(newer)) => found = newer,
-            Ok(
-                Reply::TooLarge { .. }
-                | Reply::Refused(Refusal::OnlyDegraded | Refusal::Unavailable),
-            ) => {
-                drop((found, lines));
-                found = reservation.read(store, read.clone()).await?;
-            }
-            outcome => {
-                let mut saved = store::saved(outcome)?;
-                // Its burials name every line. A copy that has the record's dot has had them too.
-                saved.token = saved.token.without(&Row::default());
-                found.degraded |= saved.degraded;
-                found.decoded = lines.into();
-                return Ok((found, store.receipt(&read.key, &saved).0));
-            }
-        }
-        place.note_overtaken();
-    }
 }
 
 fn ids<'a>(key: &Key, lines: &'a Row) -> BTreeMap<&'a str, String> {

@@ -1,5 +1,6 @@
 //! `take`.
 
+use std::sync::Barrier;
 use std::thread;
 
 use anyhow::{Result, ensure};
@@ -250,5 +251,43 @@ fn a_resent_add_is_sold_under_one_id() -> Result<()> {
     })?;
     let ids = take(east, "ada", "next")?["ids"].take();
     assert_eq!(ids, json!({"pen": lost["ids"]["pen"]}));
+    Ok(())
+}
+
+/// Two data centers check a cart out, and the third merges it away.
+#[test]
+fn requests_that_race_in_three_data_centers_get_a_line_once_unless_they_say_degraded() -> Result<()>
+{
+    let cluster = &three_nodes()?;
+    let mut exclusive = 0;
+    for key in (0..40).map(|round| format!("guest{round}")) {
+        (cluster.client(NODE).add(&format!("{key}?w=3"), "mug", 2)?).json()?;
+        let path = format!("/v1/carts/of-{key}/merge-from/{key}");
+        let (key, start) = (&key, &Barrier::new(3));
+        let answers = thread::scope(|scope| {
+            let orders = [NODE, "west-1"].map(|node| {
+                let mut http = cluster.client(node);
+                scope.spawn(move || {
+                    start.wait();
+                    take(&mut http, key, node)
+                })
+            });
+            start.wait();
+            let merged = cluster.client("central-1").send("POST", &path, &[], &[]);
+            let mut answers = vec![merged?.json()];
+            answers.extend(orders.map(|it| it.join().unwrap()));
+            answers.into_iter().collect::<Result<Vec<_>>>()
+        })?;
+        if answers.iter().all(|it| it["degraded"] == false) {
+            let mut places = answers;
+            for cart in [format!("of-{key}?r=3"), format!("{key}?r=3")] {
+                places.push(cluster.client(NODE).cart(&cart)?.json()?);
+            }
+            let mugs = places.iter().filter_map(|it| it["items"]["mug"].as_u64());
+            assert_eq!(mugs.sum::<u64>(), 2, "{places:?}");
+            exclusive += 1;
+        }
+    }
+    ensure!(exclusive > 0, "every race was degraded");
     Ok(())
 }

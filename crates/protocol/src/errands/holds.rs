@@ -1,4 +1,6 @@
 //! The turns that a merge has at its carts' homes, from its last read until its write to each.
+//!
+//! If its lines have changed by that read, it keeps the turns while it claims anew. Otherwise a busy guest could overtake it for ever.
 
 use cartwheel_ring::Key;
 
@@ -25,6 +27,9 @@ impl Holds {
 
     /// Holds each cart that has a home, and brings its read up to date. If this says no, it holds none, and they must be read again.
     pub async fn take(&mut self, door: &impl Door, mut carts: Vec<(&Key, &mut Found)>) -> bool {
+        if !self.held.is_empty() {
+            return true;
+        }
         // All commands that hold several keys take them in this order.
         carts.sort_by_key(|(key, _)| key.as_bytes());
         let (mut got_first, mut has_all) = (None, true);
@@ -54,6 +59,14 @@ impl Holds {
             self.release(door).await;
         }
         self.failed_tries >= MOST_TRIES
+    }
+
+    /// Saves a claim, which ends no turn.
+    pub async fn claim<D: Door>(&mut self, door: &D, write: Write) -> Result<Saved, D::Failure> {
+        let held = self.held.clone();
+        let saved = self.write(door, write).await;
+        self.held = held;
+        saved
     }
 
     /// Ends the key's turn with a write that may be repeated. If the hold has lapsed, the home merges that all the same, and counts it.

@@ -7,7 +7,11 @@
 //! Both carts are held (`holds.rs`) for the last read and the writes that follow from it, so no edit in this data center comes between.
 //! The shopper's deadline can, and `remainder.rs` makes up for that.
 
-use cartwheel_causal::{Attempt, Change, Context, KeyType, Receiver, Row, Step, Terms, Timestamp};
+use std::time::Duration;
+
+use cartwheel_causal::{
+    Attempt, Change, Context, KeyType, Receiver, Row, Sign, Step, Terms, Timestamp, Unfinished,
+};
 use cartwheel_ring::Key;
 
 use super::holds::Holds;
@@ -19,11 +23,13 @@ use crate::{Edit, Evidence, Found, Level, Read, Refusal, Reply, Request, Saved, 
 const MOST_READS: usize = 13;
 /// At so many of them it also does so for new writes, and thus moves all that its turn finds. Later ones stay with the guest.
 const READS_FOR_LATECOMERS: usize = 5;
+/// From this read on it keeps its turn while it claims, so only a write in another data center is such a latecomer.
+const FIRST_READ_IN_TURN: usize = 2;
 /// A degraded read may have missed a checkout, so it holds the shopper's cart only to so many times the limit.
 /// A cart has as much room again for what checkouts have taken.
 const DEGRADED_LEEWAY: usize = 4;
 
-/// Why a merge could not be exact. This attempt has moved nothing.
+/// Why a merge or a checkout could not be exact. This attempt has moved nothing.
 #[derive(Debug, thiserror::Error)]
 pub enum Inexact {
     #[error(
@@ -44,9 +50,11 @@ pub enum Inexact {
         "the guest's lines are being merged into another cart, so this attempt moved nothing; if that merge has failed, repeat it"
     )]
     Contested,
+    #[error("other writes to this cart kept coming first, so nothing was taken; try again")]
+    Overtaken,
 }
 
-/// A merge's way to its node, and what it must know of its client.
+/// A merge's or a checkout's way to its node, and what it must know of its client.
 pub trait Door {
     type Failure: From<Inexact> + From<Refusal>;
     /// Holds the memory for the rows that were read.
@@ -60,6 +68,7 @@ pub trait Door {
     fn replicas(&self) -> usize;
     fn max_cart_bytes(&self) -> usize;
     fn timestamp(&self) -> Timestamp;
+    fn pause(&self, time: Duration) -> impl Future<Output = ()>;
 
     /// With room for so many `bytes`, if they are known.
     fn read_guest(
@@ -127,18 +136,40 @@ struct Move<Permit> {
 
 impl Merge {
     pub async fn run<D: Door>(&self, door: &D, random: u64) -> Result<Merged, D::Failure> {
-        let mut holds = Holds::new(random);
-        let outcome = self.attempt(door, &mut holds, random).await;
-        holds.release(door).await;
-        outcome
+        self.run_as(door, self.begin(door, random), random).await
     }
 
-    async fn attempt<D: Door>(
-        &self,
-        door: &D,
-        holds: &mut Holds,
-        random: u64,
-    ) -> Result<Merged, D::Failure> {
+    /// Moves what these merges have claimed of a guest's lines. Says whether they all have left it, and for certain.
+    pub(super) async fn finish(
+        door: &impl Door,
+        guest: &Key,
+        stopped: Vec<Unfinished>,
+        mut random: u64,
+    ) -> bool {
+        let mut have_all_left = true;
+        for unfinished in stopped {
+            let Some(cart) = Key::from_bytes(&unfinished.cart) else {
+                return false;
+            };
+            let merge = Self {
+                cart,
+                guest: guest.clone(),
+                w: None,
+                strict: false,
+                idempotency_key: None,
+                terms: unfinished.terms.clone(),
+                after: Row::default(),
+            };
+            random = random.rotate_left(17);
+            let mut attempt = merge.begin(door, random);
+            attempt.finishes(&unfinished);
+            let merged = merge.run_as(door, attempt, random).await;
+            have_all_left &= merged.is_ok_and(|it| !it.degraded && !it.has_left_lines);
+        }
+        have_all_left
+    }
+
+    fn begin(&self, door: &impl Door, random: u64) -> Attempt {
         let mut attempt = Attempt::new(
             self.cart.as_bytes(),
             self.guest.as_bytes(),
@@ -148,12 +179,34 @@ impl Merge {
         attempt.terms = self.terms.clone();
         attempt.sends_every_line = door.level() >= Level::V13;
         attempt.known_ended = self.after.ended();
+        attempt.names_its_cart = door.level() >= Level::V13;
+        attempt
+    }
+
+    async fn run_as<D: Door>(
+        &self,
+        door: &D,
+        attempt: Attempt,
+        job: u64,
+    ) -> Result<Merged, D::Failure> {
+        let mut holds = Holds::new(job);
+        let outcome = self.attempt(door, &mut holds, attempt).await;
+        holds.release(door).await;
+        outcome
+    }
+
+    async fn attempt<D: Door>(
+        &self,
+        door: &D,
+        holds: &mut Holds,
+        mut attempt: Attempt,
+    ) -> Result<Merged, D::Failure> {
         let planned = match self.claim(door, holds, &mut attempt).await {
             Ok(planned) => planned,
             Err(failure) => {
                 holds.release(door).await;
                 // If this fails too, the claim stays until the merge is repeated.
-                _ = (self.save_claim(door, attempt.withdrawal(), false)).await;
+                _ = (self.save_claim(door, holds, attempt.withdrawal(), false)).await;
                 return Err(failure);
             }
         };
@@ -210,7 +263,9 @@ impl Merge {
         for reads in 0..MOST_READS {
             attempt.takes_latecomers = reads < READS_FOR_LATECOMERS;
             let began = door.timestamp();
-            let carts = self.read(door, holds, attempt).await?;
+            let keeps_turn = attempt.takes_latecomers && door.level() >= Level::V13;
+            let is_in_turn = attempt.has_claimed() || (keeps_turn && reads >= FIRST_READ_IN_TURN);
+            let carts = self.read(door, holds, attempt, is_in_turn).await?;
             let guest = &*carts.guest.decoded;
             let first_lines = first_lines.get_or_insert_with(|| expiry::dots_of_lines(guest));
             // The writes are built on that read. Once the graft is made, the clearing must follow.
@@ -233,9 +288,12 @@ impl Merge {
                 Step::Yield => return Err(Inexact::Contested.into()),
                 Step::Claim(claim) => {
                     claims = claims.merge(&claim);
-                    holds.release(door).await;
-                    attempt.is_degraded |=
-                        self.save_claim(door, claim, attempt.is_degraded).await?;
+                    if !(keeps_turn && claim.is_only_a_claim()) {
+                        holds.release(door).await;
+                    }
+                    attempt.is_degraded |= self
+                        .save_claim(door, holds, claim, attempt.is_degraded)
+                        .await?;
                 }
                 Step::Move { .. } if self.strict && attempt.is_in_doubt() => {
                     return Err(Inexact::SharedLineInDoubt.into());
@@ -292,8 +350,11 @@ impl Merge {
                         && !attempt.is_degraded
                         && let Some(clocks) = moment.clocks
                     {
-                        clearing =
-                            clearing.merge(&cartwheel_expiry::after_a_login(&after, clocks.latest));
+                        // The flags keep a renewal that it has not read from taking a later add, even if no review follows.
+                        let moved = Attempt::lines_ended_by(guest, &clearing);
+                        let flags = Sign::Flag.on(&expiry::dots_of_lines(&moved));
+                        let dropped = cartwheel_expiry::after_a_login(&after, clocks.latest);
+                        clearing = clearing.merge(&dropped).merge(&flags);
                     }
                     return Ok(Move {
                         leaves_claimed_lines: attempt.claims_any_of(&left)
@@ -318,6 +379,7 @@ impl Merge {
     async fn save_claim<D: Door>(
         &self,
         door: &D,
+        holds: &mut Holds,
         delta: Row,
         degraded: bool,
     ) -> Result<bool, D::Failure> {
@@ -333,7 +395,7 @@ impl Merge {
             },
             ..Write::of(self.guest.clone(), edit)
         };
-        match door.write(write).await {
+        match holds.claim(door, write).await {
             Ok(saved) if !(saved.degraded && self.strict) => Ok(saved.degraded),
             Err(failure) if !D::is_refusal(&failure) => Err(failure),
             _ => Err(Inexact::OwnerMissing.into()),
@@ -347,8 +409,8 @@ impl Merge {
         door: &D,
         holds: &mut Holds,
         attempt: &Attempt,
+        with_shopper: bool,
     ) -> Result<Carts<D::Permit>, D::Failure> {
-        let with_shopper = attempt.has_claimed();
         let (mut both_bytes, mut max_bytes) = (None, D::SMALL_ROW_BYTES);
         let mut lacks_an_owner = false;
         loop {

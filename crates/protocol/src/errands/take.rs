@@ -1,24 +1,10 @@
 //! A checkout removes what it has read, and records that as a [`Taking`].
 
-use std::time::Duration;
-
 use cartwheel_causal::{Change, Context, Row, Taking, Timestamp};
 use cartwheel_expiry::{DEADLINE, is_expiry_field};
 use cartwheel_ring::Key;
 
 use crate::{Edit, Found, Level, Write};
-
-/// How long a checkout waits for a merge out of its cart, which may have stopped for good, and how long between its reads.
-pub const MERGES_PATIENCE: Duration = Duration::from_millis(750);
-pub const PAUSE: Duration = Duration::from_millis(20);
-
-/// Whether a merge is moving lines that the request would take. If it takes them even so, they may also be in the other cart.
-pub fn meets_a_merge(found: &Found, request: &[u8; 16]) -> bool {
-    let (cart, claimed) = (&*found.decoded, found.decoded.claimed());
-    !found.degraded
-        && cart.live_spans().any(|it| claimed.has_seen_any(it))
-        && !Taking::has_any_of(cart, request)
-}
 
 /// The lines that are the request's, and the write that takes them. A retry writes again, since the first attempt may not have been saved.
 ///

@@ -16,8 +16,6 @@ pub enum KnownIssue {
     RefusedAsRevertIsNoticed,
     WriteInSnapshotIsMadeAgain,
     WriteWaitsForMembersOrLeases,
-    CheckoutGetsMovingLines,
-    MergesOnOtherTermsDoubleALine,
     MergeInASplitMovesARetry,
 }
 
@@ -38,8 +36,6 @@ impl fmt::Display for KnownIssue {
                 "a write that is under way in a snapshot is made again"
             }
             Self::WriteWaitsForMembersOrLeases => "a write takes over 2 s while a further member fails or is slow, or a lease runs out",
-            Self::CheckoutGetsMovingLines => "a checkout gets lines that a merge is moving",
-            Self::MergesOnOtherTermsDoubleALine => "two merges at once double a line that only one takes for plain",
             Self::MergeInASplitMovesARetry => "a degraded merge doubles an add that was retried",
         })
     }

@@ -1,12 +1,13 @@
 //! A request that comes between any two steps of a merge ends as if it had come before the merge or after it.
 
 use std::cell::{Cell, RefCell};
-use std::pin::pin;
+use std::future::poll_fn;
+use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use cartwheel_causal::{Change, Row, Terms, Timestamp};
 use cartwheel_protocol::errands::merge::{self, Inexact, Merge, Merged};
-use cartwheel_protocol::errands::take;
 use cartwheel_protocol::{
     Deadline, Edit, Evidence, Found, InTurn, Level, Read, Refusal, Reply, Request, Saved, Write,
 };
@@ -25,7 +26,7 @@ pub const STEPS: usize = 10;
 const READING_STEPS: usize = 8;
 
 #[derive(Debug)]
-struct Refused;
+pub struct Refused;
 
 impl From<Inexact> for Refused {
     fn from(_: Inexact) -> Self {
@@ -39,15 +40,45 @@ impl From<Refusal> for Refused {
     }
 }
 
-/// It lets a rival begin before one of the merge's requests.
-struct Door<'a, Rival> {
-    cluster: RefCell<&'a mut Cluster>,
-    host: Host,
-    steps_left: Cell<usize>,
-    rival: Cell<Option<Rival>>,
+/// It stops before each request, so that a story can choose what comes between them.
+pub struct Door<'a, 'b> {
+    pub cluster: &'a RefCell<&'b mut Cluster>,
+    pub host: Host,
 }
 
-impl<Rival: FnOnce(&mut Cluster)> merge::Door for Door<'_, Rival> {
+/// A merge or a checkout that goes through such a door.
+pub struct Errand<'a, T> {
+    future: Pin<Box<dyn Future<Output = Result<T, Refused>> + 'a>>,
+    pub outcome: Option<Result<T, Refused>>,
+}
+
+impl<'a, T> Errand<'a, T> {
+    pub fn new(future: impl Future<Output = Result<T, Refused>> + 'a) -> Self {
+        let (future, outcome) = (Box::pin(future), None);
+        let mut errand = Self { future, outcome };
+        errand.advance(1);
+        errand
+    }
+
+    /// Lets it make so many more requests.
+    pub fn advance(&mut self, steps: usize) {
+        let context = &mut Context::from_waker(Waker::noop());
+        for _ in 0..steps {
+            if self.outcome.is_some() {
+                return;
+            } else if let Poll::Ready(outcome) = self.future.as_mut().poll(context) {
+                self.outcome = Some(outcome);
+            }
+        }
+    }
+
+    pub fn finish(mut self) -> Option<T> {
+        self.advance(usize::MAX);
+        self.outcome?.ok()
+    }
+}
+
+impl merge::Door for Door<'_, '_> {
     type Failure = Refused;
     type Permit = ();
     type OwnWrites = ();
@@ -70,17 +101,15 @@ impl<Rival: FnOnce(&mut Cluster)> merge::Door for Door<'_, Rival> {
     }
 
     async fn call(&self, request: Request) -> Option<Reply> {
+        let mut stop = Some(Poll::Pending);
+        poll_fn(|_| stop.take().unwrap_or(Poll::Ready(()))).await;
         let mut cluster = self.cluster.borrow_mut();
-        match self.steps_left.get().checked_sub(1) {
-            Some(left) => self.steps_left.set(left),
-            None => self
-                .rival
-                .take()
-                .into_iter()
-                .for_each(|it| it(&mut cluster)),
-        }
         cluster.node(self.host)?;
         cluster.ask_unrecorded(self.host, request)
+    }
+
+    async fn pause(&self, time: Duration) {
+        self.cluster.borrow_mut().run_for(time);
     }
 
     async fn read_guest(&self, read: Read, _: Option<usize>) -> Result<(Found, ()), Refused> {
@@ -132,7 +161,7 @@ fn merge_beside(
     run_beside(cluster, host, &login(terms), step, rival).expect("the merge failed");
 }
 
-fn login(terms: Terms) -> Merge {
+pub fn login(terms: Terms) -> Merge {
     Merge {
         cart: cart(ADA),
         guest: cart(GUEST),
@@ -156,20 +185,12 @@ pub fn run_beside(
     rival: impl FnOnce(&mut Cluster),
 ) -> Option<Merged> {
     let random = cluster.now().as_micros() << 24;
-    let door = Door {
-        cluster: cluster.into(),
-        host,
-        steps_left: step.into(),
-        rival: Some(rival).into(),
-    };
-    let outcome = pin!(merge.run(&door, random)).poll(&mut Context::from_waker(Waker::noop()));
-    let Poll::Ready(outcome) = outcome else {
-        unreachable!("the door never waits");
-    };
-    if let Some(rival) = door.rival.take() {
-        rival(&mut door.cluster.borrow_mut());
-    }
-    outcome.ok()
+    let cluster = &RefCell::new(cluster);
+    let door = Door { cluster, host };
+    let mut errand = Errand::new(merge.run(&door, random));
+    errand.advance(step);
+    rival(&mut cluster.borrow_mut());
+    errand.finish()
 }
 
 fn adding(item: &str, quantity: u32) -> Change {
@@ -382,50 +403,6 @@ fn max_does_not_count_on_a_line_that_the_shopper_is_removing() {
     }
 }
 
-/// Says how many mugs it got.
-fn check_out(cluster: &mut Cluster, host: Host, found: &Found) -> u64 {
-    let (lines, write) = take::removal(
-        cart(GUEST),
-        found,
-        &[7; 16],
-        Timestamp(0),
-        cartwheel_protocol::Level::V13,
-    );
-    let reply = cluster.ask_unrecorded(host, Request::Write(write));
-    assert!(matches!(reply, Some(Reply::Saved(_))), "{reply:?}");
-    lines.quantity(b"mug")
-}
-
-#[test]
-fn a_checkout_in_another_data_center_waits_for_a_merge_or_comes_first() {
-    for step in 0..STEPS {
-        let (mut cluster, [a, b, _]) = guest_with_mugs(Level::NEWEST);
-        let mut sold = 0;
-        merge_beside(&mut cluster, a, Terms::default(), step, |cluster| {
-            let found = read(cluster, b, GUEST);
-            if !take::meets_a_merge(&found, &[7; 16]) {
-                sold = check_out(cluster, b, &found);
-            }
-        });
-        assert!(!take::meets_a_merge(
-            &read(&mut cluster, b, GUEST),
-            &[7; 16]
-        ));
-        assert_eq!(units(&mut cluster, b"mug"), [0, 4 - sold], "step {step}");
-    }
-}
-
-/// Its client may have had no answer, and another merge may have counted on the shopper's line.
-#[test]
-fn a_checkout_that_is_stored_after_a_merge_takes_nothing_from_the_shopper() {
-    let (mut cluster, [a, b, _]) = guest_with_mugs(Level::NEWEST);
-    let found = read(&mut cluster, b, GUEST);
-    run(&mut cluster, a, &login(Terms::default())).unwrap();
-    check_out(&mut cluster, b, &found);
-    cluster.run_for(seconds(30));
-    assert_eq!(units(&mut cluster, b"mug"), [0, 4]);
-}
-
 /// The merge's node hears no answer to one of its requests, and so makes no second round of it.
 fn add_beside_a_login_whose_node_fails(is_renewed_first: bool) {
     let mut emptied = 0;
@@ -481,6 +458,11 @@ fn an_add_beside_a_login_does_not_expire_although_the_merges_node_fails() {
 }
 
 #[test]
+fn an_add_beside_a_login_whose_node_fails_does_not_expire_with_a_renewal() {
+    add_beside_a_login_whose_node_fails(true);
+}
+
+#[test]
 fn merges_on_other_terms_move_a_line_once() {
     for step in 0..STEPS {
         let (mut cluster, [_, b, _]) = guest_with_mugs(Level::NEWEST);
@@ -497,42 +479,51 @@ fn merges_on_other_terms_move_a_line_once() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic = "the pen has expired"]
-    fn an_add_beside_a_login_whose_node_fails_does_not_expire_with_a_renewal() {
-        add_beside_a_login_whose_node_fails(true);
+/// Before each of the merge's requests, the guest adds two mugs and takes one off.
+#[test]
+fn a_merge_moves_all_that_its_turn_finds_although_the_guest_never_rests() {
+    let (mut cluster, [a, ..]) = guest_with_mugs(Level::NEWEST);
+    let ([editor, _], merge) = (neighbours(&cluster, a), login(Terms::default()));
+    let cluster = &RefCell::new(&mut cluster);
+    let door = Door { cluster, host: a };
+    let (mut errand, mut most) = (Errand::new(merge.run(&door, 7 << 40)), 0);
+    while errand.outcome.is_none() {
+        {
+            let cluster = &mut **cluster.borrow_mut();
+            let seen = read(cluster, editor, GUEST).decoded;
+            let lowering = seen.lowering(&Default::default(), b"mug", 1).unwrap();
+            for change in [lowering.change, adding("mug", 2)] {
+                let write = in_turn(GUEST, vec![change]);
+                cluster.begin_unrecorded(editor, Request::Write(write));
+            }
+            cluster.run_for(millis(30));
+            most = most.max(read(cluster, editor, GUEST).decoded.quantity(b"mug"));
+        }
+        errand.advance(1);
     }
+    assert!(errand.finish().is_some_and(|it| !it.degraded));
+    let [_, moved] = units(&mut cluster.borrow_mut(), b"mug");
+    assert!(most > 5 && moved == most, "{moved} mugs moved, of {most}");
+}
 
-    #[test]
-    #[should_panic = "the pen never expires"]
-    fn an_add_in_another_data_center_keeps_the_deadline_that_it_was_shown_during_a_merge() {
-        for_each_race(|cluster, [merger, adder], step| {
-            let mut had_one = false;
-            merge_beside(cluster, merger, Terms::default(), step, |cluster| {
-                begin(cluster, adder, in_turn(GUEST, vec![adding("pen", 1)]));
-                let guest = read(cluster, adder, GUEST).decoded;
-                had_one = guest.has_line(b"pen") && Deadline::of(&guest).is_some();
-            });
-            cluster.run_for(seconds(15));
-            let stays = shown(cluster, adder, GUEST) == "1 pen";
-            assert!(!(had_one && stays), "the pen never expires");
+/// It takes no turn with the merge. So it may be shown the old deadline, as `EXPIRE NX` is, and yet begin a new cart that has none.
+#[test]
+fn an_add_in_another_data_center_that_stays_behind_begins_a_new_cart() {
+    let stayed = Cell::new(0);
+    for_each_race(|cluster, [merger, adder], step| {
+        let mut had_one = false;
+        merge_beside(cluster, merger, Terms::default(), step, |cluster| {
+            begin(cluster, adder, in_turn(GUEST, vec![adding("pen", 1)]));
+            let guest = read(cluster, adder, GUEST).decoded;
+            had_one = guest.has_line(b"pen") && Deadline::of(&guest).is_some();
         });
-    }
-
-    #[test]
-    #[should_panic = "sold mugs show in the other cart"]
-    fn a_checkout_gets_no_line_that_a_merge_is_moving() {
-        let (mut cluster, [a, b, _]) = guest_with_mugs(Level::NEWEST);
-        let found = read(&mut cluster, b, GUEST);
-        run(&mut cluster, a, &login(Terms::default())).unwrap();
-        let sold = check_out(&mut cluster, b, &found);
-        assert_eq!(
-            units(&mut cluster, b"mug"),
-            [0, 4 - sold],
-            "sold mugs show in the other cart"
-        );
-    }
+        cluster.run_for(seconds(15));
+        let pens = units(cluster, b"pen");
+        assert_eq!(pens[0] + pens[1], 1, "step {step}, through {adder}");
+        if had_one && pens[0] == 1 {
+            assert_ne!(merger, adder, "step {step}");
+            stayed.update(|it| it + 1);
+        }
+    });
+    assert!(stayed.get() > 0);
 }

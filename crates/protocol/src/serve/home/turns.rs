@@ -97,6 +97,14 @@ impl Step {
         matches!(self, Self::Save(save) if save.delta.parcel.open().is_some_and(|it| is_expiry(&it)))
     }
 
+    /// A merge that finds its lines changed claims them anew, and has yet to move them.
+    fn keeps_the_turn(&self) -> bool {
+        match self {
+            Self::Number(_) => true,
+            Self::Save(save) => (save.delta.parcel.open()).is_some_and(|it| it.is_only_a_claim()),
+        }
+    }
+
     /// It goes on whatever it has missed, which is counted.
     fn out_of_turn(self, turn: &mut Turn) -> Self {
         turn.counters.turns_lost += u64::from(matches!(self, Self::Save(_)));
@@ -137,7 +145,7 @@ impl Turns {
         if let Some(holder) = line.holder.take_if(|it| it.is(entry, claim.job))
             && (holder.copy).is_some_and(|copy| claim.copies.contains(&copy))
         {
-            line.holder = matches!(step, Step::Number(_)).then_some(Holder {
+            line.holder = step.keeps_the_turn().then_some(Holder {
                 asker,
                 since: turn.now,
                 ..holder

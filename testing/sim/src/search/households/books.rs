@@ -239,15 +239,16 @@ impl Books {
                     {
                         causes.push(Fate::Excused);
                     }
+                    // Attempts at one checkout that take no turns may get different lines, and those return to the cart.
                     let has_turns = !had_faults && one.dc == other.dc;
-                    let has_stopped = [entry, rival]
-                        .iter()
-                        .any(|it| it.tries.iter().any(|it| !it.is_clean()));
-                    let fate = race(unit, [&entry.wish, &rival.wish], is_split, has_turns);
-                    let is_held = has_turns
-                        && !has_stopped
-                        && fate == Fate::Known(KnownIssue::CheckoutGetsMovingLines);
-                    causes.extend((!is_held).then_some(fate));
+                    let lacks_it = |it: &Try| !it.answer.iter().flatten().any(|it| *it == unit);
+                    let is_put_back = std::ptr::eq(entry, rival)
+                        && matches!(entry.wish, Wish::Take { .. })
+                        && !has_turns
+                        && (lacks_it(one) || lacks_it(other));
+                    if is_put_back || (is_split && may_both_get([&entry.wish, &rival.wish])) {
+                        causes.push(Fate::Excused);
+                    }
                 }
             }
         }
@@ -261,45 +262,17 @@ fn takes_half_a_move((merge, attempt): (&Entry, &Try), take: &Entry) -> bool {
         && matches!((&merge.wish, &take.wish), (Wish::Merge { to, .. }, Wish::Take { cart, .. }) if to == cart)
 }
 
-/// What may come of two requests that remove a unit, and are out of each other's sight.
-fn race(unit: Unit, wishes: [&Wish; 2], is_split: bool, has_turns: bool) -> Fate {
-    use Wish::{Merge, Take};
-    match wishes {
-        [Take { cart, .. }, Take { cart: other, .. }] if cart == other && !has_turns => {
-            Fate::Excused
-        }
-        [Take { cart, .. }, Merge { from, .. }] | [Merge { from, .. }, Take { cart, .. }]
-            if cart == from =>
-        {
-            match is_split {
-                true => Fate::Excused,
-                false => Fate::Known(KnownIssue::CheckoutGetsMovingLines),
-            }
-        }
-        [
-            Merge {
-                from, to, terms, ..
-            },
-            Merge {
-                from: other_from,
-                to: other_to,
-                terms: other_terms,
-                ..
-            },
-        ] => {
-            let is_plain = |terms: &Terms| terms.plain.contains(&unit.item());
-            if from == other_from && to != other_to && is_split {
-                Fate::Excused
-            } else if (from, to) == (other_from, other_to)
-                && is_plain(terms) != is_plain(other_terms)
-            {
-                Fate::Known(KnownIssue::MergesOnOtherTermsDoubleALine)
-            } else {
-                Fate::Doubled
-            }
-        }
-        _ => Fate::Doubled,
-    }
+/// Whether two requests each get a unit that they both see, if they are out of each other's sight.
+fn may_both_get(wishes: [&Wish; 2]) -> bool {
+    let route = |wish: &Wish| match *wish {
+        Wish::Merge { from, to, .. } => Some((from, Some(to))),
+        Wish::Take { cart, .. } => Some((cart, None)),
+        _ => None,
+    };
+    let [Some(one), Some(other)] = wishes.map(route) else {
+        return false;
+    };
+    one.0 == other.0 && (one.1 != other.1 || one.1.is_none())
 }
 
 /// Every attempt, in the order in which they began.

@@ -5,10 +5,8 @@ use std::time::Duration;
 
 use cartwheel_causal::{Row, Terms, Timestamp};
 use cartwheel_protocol::errands::merge::{self, Inexact};
-use cartwheel_protocol::errands::take::{MERGES_PATIENCE, PAUSE, meets_a_merge, removal};
 use cartwheel_protocol::{
-    Deadline, Edit, Evidence, Found, InTurn, Level, Read, Refusal, Reply, Request, Saved, Time,
-    Write,
+    Deadline, Edit, Evidence, Found, Level, Read, Refusal, Reply, Request, Saved, Time, Write,
 };
 use cartwheel_ring::Key;
 
@@ -107,51 +105,6 @@ impl Door {
         };
         self.save(write).await.map(drop)
     }
-
-    /// `job` names this attempt to the key's home. It is refused rather than go out of turn.
-    pub async fn take(
-        &self,
-        cart: &Key,
-        request: &[u8; 16],
-        strict: bool,
-        job: u64,
-    ) -> Result<Row, Failure> {
-        let read = Read {
-            strict,
-            is_for_edit: true,
-            ..Read::of(cart.clone())
-        };
-        let mut found = self.read(read.clone()).await?;
-        let until = self.clocks.get().0 + MERGES_PATIENCE;
-        while meets_a_merge(&found, request) && self.clocks.get().0 < until {
-            self.link.sleep(PAUSE).await;
-            found = self.read(read.clone()).await?;
-        }
-        for times_overtaken in (0..).map_while(InTurn::insisting) {
-            let (lines, mut write) = removal(
-                cart.clone(),
-                &found,
-                request,
-                merge::Door::timestamp(self),
-                merge::Door::level(self),
-            );
-            write.turn = found.basis.map(|basis| InTurn {
-                job,
-                times_overtaken,
-                basis,
-            });
-            write.takes_turn = true;
-            found = match self.call(Request::Write(write)).await? {
-                Reply::Found(newer) => newer,
-                Reply::Refused(Refusal::OnlyDegraded | Refusal::Unavailable) => {
-                    self.read(read.clone()).await?
-                }
-                Reply::Saved(_) => return Ok(lines),
-                _ => break,
-            };
-        }
-        Err(Failure::Refused)
-    }
 }
 
 /// As over HTTP, where a connection's earlier writes count for nothing, and with no limit on memory.
@@ -175,6 +128,10 @@ impl merge::Door for Door {
 
     fn timestamp(&self) -> Timestamp {
         Timestamp(self.clocks.get().1.as_millis() as u64)
+    }
+
+    async fn pause(&self, time: Duration) {
+        self.link.sleep(time).await;
     }
 
     async fn read_guest(&self, read: Read, _: Option<usize>) -> Result<(Found, ()), Failure> {

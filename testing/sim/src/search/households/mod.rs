@@ -11,6 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use cartwheel_causal::{Change, Row, Terms};
+use cartwheel_protocol::errands::checkout::Checkout;
 use cartwheel_protocol::errands::merge::Merge;
 use cartwheel_protocol::{Edit, Read, Reply, Request, Time, Write};
 use cartwheel_ring::Key;
@@ -258,7 +259,14 @@ impl Household {
                 merge.run(door, random).await?;
             }
             Wish::Take { cart, strict } => {
-                return door.take(&carts[cart], &id, strict, random).await;
+                let read = Read {
+                    strict,
+                    ..Read::of(carts[cart].clone())
+                };
+                let (w, request) = (None, id);
+                let found = Checkout { read, w, request }.run(door, random).await?.found;
+                door.is_degraded.update(|it| it || found.degraded);
+                return Ok((*found.decoded).clone());
             }
             Wish::Expire { cart, lifetime } => door.expire(&carts[cart], lifetime).await?,
         }

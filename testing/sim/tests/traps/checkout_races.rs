@@ -1,0 +1,361 @@
+//! However a checkout interleaves with a merge or another checkout, in whatever data center, each line ends in one place.
+
+use std::cell::RefCell;
+
+use cartwheel_causal::{Change, Terms, details_of};
+use cartwheel_protocol::errands::checkout::{Checkout, Taken};
+use cartwheel_protocol::errands::merge::Merge;
+use cartwheel_protocol::{Found, Read};
+use cartwheel_sim::{Cluster, Host, cart, seconds};
+
+use crate::merge_races::{Door, Errand, STEPS, login, run};
+use crate::merges::{read, save, shown};
+use crate::nine;
+
+/// No fewer than the requests of a checkout that meets no other.
+const CHECKOUT_STEPS: usize = 3;
+
+/// Each race has carts of its own, in one cluster.
+struct Shop {
+    cluster: Cluster,
+    /// One in each data center.
+    hosts: [Host; 3],
+    races: u64,
+}
+
+impl Shop {
+    fn open() -> Self {
+        let (mut cluster, hosts) = nine(&cart("any"));
+        cluster.run_for(seconds(2));
+        Self {
+            cluster,
+            hosts,
+            races: 0,
+        }
+    }
+
+    /// The keys of a guest who has four mugs with a price, and of a shopper.
+    fn carts(&mut self) -> [String; 2] {
+        self.races += 1;
+        let keys = ["guest", "ada"].map(|it| format!("{it}{}", self.races));
+        self.add(&keys[0], "mug", 4);
+        let (field, value) = (details_of(b"mug"), "{}".into());
+        let price = Change::Set { field, value };
+        save(&mut self.cluster, 0, cart(&keys[0]), None, price);
+        keys
+    }
+
+    fn add(&mut self, key: &str, item: &str, quantity: u32) {
+        let field = item.as_bytes().into();
+        let add = Change::Add { field, quantity };
+        save(&mut self.cluster, 0, cart(key), None, add);
+    }
+
+    fn shown(&mut self, key: &str) -> String {
+        shown(&mut self.cluster, 0, key)
+    }
+
+    fn check_out(&mut self, host: Host, checkout: &Checkout) -> Found {
+        let random = self.cluster.now().as_micros() << 24;
+        let cluster = &RefCell::new(&mut self.cluster);
+        let door = Door { cluster, host };
+        let taken = Errand::new(checkout.run(&door, random)).finish();
+        taken.expect("the checkout failed").found
+    }
+
+    /// Lets a merge make so many requests, and no more.
+    fn stop(&mut self, merge: &Merge, steps: usize) {
+        let (cluster, host) = (&RefCell::new(&mut self.cluster), self.hosts[0]);
+        Errand::new(merge.run(&Door { cluster, host }, self.races << 40)).advance(steps);
+    }
+}
+
+fn checkout(key: &str, order: u8) -> Checkout {
+    Checkout {
+        read: Read {
+            strict: true,
+            ..Read::of(cart(key))
+        },
+        w: None,
+        request: [order; 16],
+    }
+}
+
+fn merge([guest, shopper]: &[String; 2], terms: Terms) -> Merge {
+    Merge {
+        cart: cart(shopper),
+        guest: cart(guest),
+        ..login(terms)
+    }
+}
+
+/// The mugs in an answer that must not be degraded.
+fn sold(found: &Found) -> u64 {
+    assert!(!found.degraded);
+    let mugs = found.decoded.quantity(b"mug");
+    assert_eq!(found.decoded.has_line(&details_of(b"mug")), mugs > 0);
+    mugs
+}
+
+/// The first makes so many requests, then the second, and then the first again. After that they take turns.
+fn race<A, B>(mut one: Errand<A>, mut other: Errand<B>, [i, j, k]: [usize; 3]) -> (A, B) {
+    one.advance(i);
+    other.advance(j);
+    one.advance(k);
+    while one.outcome.is_none() || other.outcome.is_none() {
+        other.advance(1);
+        one.advance(1);
+    }
+    (one.finish().unwrap(), other.finish().unwrap())
+}
+
+/// `usize::MAX` lets a request run to its end, which may take all of its patience.
+fn schedules(most: [usize; 3]) -> Vec<[usize; 3]> {
+    let [first, second, third] = most.map(|it| (0..it).chain([usize::MAX]));
+    let pairs = first.flat_map(|i| second.clone().map(move |j| (i, j)));
+    Vec::from_iter(pairs.flat_map(|(i, j)| third.clone().map(move |k| [i, j, k])))
+}
+
+#[test]
+fn a_checkout_gets_no_line_that_a_merge_is_moving() {
+    let (mut shop, mut sales) = (Shop::open(), [0; 2]);
+    let by_checkout = schedules([CHECKOUT_STEPS, STEPS, CHECKOUT_STEPS]).into_iter();
+    let by_merge = schedules([STEPS, CHECKOUT_STEPS, STEPS]).into_iter();
+    for (is_first, schedule) in
+        (by_checkout.map(|it| (true, it))).chain(by_merge.map(|it| (false, it)))
+    {
+        let keys = shop.carts();
+        let (order, login) = (checkout(&keys[0], 7), merge(&keys, Terms::default()));
+        let cluster = &RefCell::new(&mut shop.cluster);
+        let [a, b, _] = shop.hosts.map(|host| Door { cluster, host });
+        let taking = Errand::new(order.run(&b, shop.races << 40));
+        let merging = Errand::new(login.run(&a, shop.races << 24));
+        let (Taken { found, .. }, merged) = match is_first {
+            true => race(taking, merging, schedule),
+            false => {
+                let (merged, taken) = race(merging, taking, schedule);
+                (taken, merged)
+            }
+        };
+        let sold = sold(&found);
+        sales[usize::from(sold > 0)] += 1;
+        let mugs = keys
+            .each_ref()
+            .map(|key| read(&mut shop.cluster, 0, key).decoded.quantity(b"mug"));
+        assert!(!merged.degraded);
+        assert_eq!(
+            sold + mugs[0] + mugs[1],
+            4,
+            "{is_first} {schedule:?}: {sold} and {mugs:?}"
+        );
+        // Only a checkout that has waited in vain leaves them to a merge that has passed them over.
+        assert!(
+            mugs[0] == 0 || schedule.contains(&usize::MAX),
+            "{is_first} {schedule:?}"
+        );
+        let again = shop.check_out(shop.hosts[2], &order);
+        assert_eq!(self::sold(&again), sold, "{is_first} {schedule:?}");
+    }
+    assert!(sales.iter().all(|it| *it > 50), "{sales:?}");
+}
+
+#[test]
+fn of_two_checkouts_in_two_data_centers_one_gets_each_line() {
+    let mut shop = Shop::open();
+    for schedule in schedules([CHECKOUT_STEPS; 3]) {
+        for (numbers, w) in [([1, 2], None), ([2, 1], None), ([1, 2], Some(1))] {
+            let [key, _] = shop.carts();
+            let orders = numbers.map(|it| Checkout {
+                w,
+                ..checkout(&key, it)
+            });
+            let cluster = &RefCell::new(&mut shop.cluster);
+            let [a, b, _] = shop.hosts.map(|host| Door { cluster, host });
+            let one = Errand::new(orders[0].run(&a, shop.races << 40));
+            let other = Errand::new(orders[1].run(&b, shop.races << 24));
+            let (one, other) = race(one, other, schedule);
+            let sales = [one, other].map(|it| sold(&it.found));
+            let left = read(&mut shop.cluster, 0, &key).decoded.quantity(b"mug");
+            assert_eq!(
+                sales[0] + sales[1] + left,
+                4,
+                "{numbers:?} {schedule:?}: {sales:?}"
+            );
+            assert!(
+                left == 0 || schedule.contains(&usize::MAX),
+                "{numbers:?} {schedule:?}"
+            );
+            let again = orders.map(|it| sold(&shop.check_out(shop.hosts[2], &it)));
+            assert_eq!(again, sales, "{numbers:?} {schedule:?}");
+        }
+    }
+}
+
+#[test]
+fn a_checkout_that_cedes_a_line_keeps_the_others() {
+    let mut shop = Shop::open();
+    let keys = shop.carts();
+    shop.add(&keys[0], "pen", 1);
+    let items = Some([b"mug"[..].into()].into());
+    let (order, later) = (
+        checkout(&keys[0], 7),
+        merge(
+            &keys,
+            Terms {
+                items,
+                ..Terms::default()
+            },
+        ),
+    );
+    let cluster = &RefCell::new(&mut shop.cluster);
+    let [a, b, _] = shop.hosts.map(|host| Door { cluster, host });
+    let taking = Errand::new(order.run(&b, 1 << 40));
+    let (taken, _) = race(
+        taking,
+        Errand::new(later.run(&a, 2 << 40)),
+        [1, usize::MAX, 0],
+    );
+    assert_eq!(
+        (sold(&taken.found), taken.found.decoded.quantity(b"pen")),
+        (0, 1)
+    );
+    shop.cluster.run_for(seconds(400));
+    assert_eq!(keys.map(|it| shop.shown(&it)), ["", "4 mug"]);
+}
+
+/// The shopper has a mug of her own, and the next guest adds a pen.
+#[test]
+fn a_checkout_finishes_a_merge_that_has_stopped() {
+    let mut shop = Shop::open();
+    let (plain, takes_larger) = ([b"mug"[..].into()].into(), true);
+    let cases = [
+        (Terms::default(), "5 mug"),
+        (
+            Terms {
+                takes_larger,
+                ..Terms::default()
+            },
+            "4 mug",
+        ),
+        (
+            Terms {
+                plain,
+                ..Terms::default()
+            },
+            "1 mug",
+        ),
+    ];
+    for ((terms, merged), steps) in cases
+        .iter()
+        .flat_map(|it| (0..STEPS).map(move |steps| (it, steps)))
+    {
+        let keys = shop.carts();
+        let ([guest, shopper], login) = (&keys, merge(&keys, terms.clone()));
+        shop.add(shopper, "mug", 1);
+        shop.stop(&login, steps);
+        shop.add(guest, "pen", 1);
+        let found = shop.check_out(shop.hosts[1], &checkout(guest, 7));
+        // The fourth request saves the claim that may go ahead.
+        let due = if steps < 4 {
+            (4, "1 mug")
+        } else {
+            (0, *merged)
+        };
+        assert_eq!((sold(&found), &*shop.shown(shopper)), due, "{steps}");
+        assert_eq!(found.decoded.quantity(b"pen"), 1);
+        run(&mut shop.cluster, 0, &login).unwrap();
+        assert_eq!(
+            keys.each_ref().map(|it| shop.shown(it)),
+            ["", due.1],
+            "{steps}"
+        );
+    }
+}
+
+/// She may only have tidied up, so the guest's copy stays.
+#[test]
+fn a_checkout_of_a_half_moved_line_that_the_shopper_has_bought_says_that_it_is_degraded() {
+    let mut shop = Shop::open();
+    let keys = shop.carts();
+    shop.stop(&merge(&keys, Terms::default()), STEPS - 1);
+    assert_eq!(sold(&shop.check_out(0, &checkout(&keys[1], 7))), 4);
+    let second = shop.check_out(0, &checkout(&keys[0], 8));
+    assert!(second.degraded || sold(&second) == 0);
+}
+
+/// Its node fails before it can read back.
+#[test]
+fn the_retry_of_a_checkout_that_has_a_rival_says_that_it_is_degraded() {
+    for is_merge in [false, true] {
+        let mut shop = Shop::open();
+        let keys = shop.carts();
+        let (order, rival) = (checkout(&keys[0], 7), checkout(&keys[0], 8));
+        {
+            let cluster = &RefCell::new(&mut shop.cluster);
+            let [a, b, _] = shop.hosts.map(|host| Door { cluster, host });
+            let mut first = Errand::new(order.run(&a, 1 << 40));
+            first.advance(1);
+            if is_merge {
+                run(
+                    &mut cluster.borrow_mut(),
+                    b.host,
+                    &merge(&keys, Terms::default()),
+                )
+                .unwrap();
+            } else {
+                let taken = Errand::new(rival.run(&b, 2 << 40)).finish();
+                assert_eq!(sold(&taken.unwrap().found), 4);
+            }
+            // It is overtaken at most once.
+            first.advance(1);
+        }
+        let retry = shop.check_out(shop.hosts[2], &order);
+        assert!(retry.degraded || sold(&retry) == 0, "{is_merge}");
+    }
+}
+
+/// The first checkout's home can pass its write on to nobody, and the other two owners are a majority without it.
+#[test]
+fn a_checkout_with_w_1_is_on_a_majority_before_it_answers() {
+    let mut shop = Shop::open();
+    let [key, _] = shop.carts();
+    shop.cluster.run_for(seconds(1));
+    let [a, b, _] = <[Host; 3]>::try_from(&shop.cluster.owners(&cart(&key))[..]).unwrap();
+    let order = Checkout {
+        w: Some(1),
+        ..checkout(&key, 7)
+    };
+    shop.cluster
+        .hold(move |item| item.from == a && item.carries_write());
+    let first = {
+        let cluster = &RefCell::new(&mut shop.cluster);
+        let door = Door { cluster, host: a };
+        Errand::new(order.run(&door, 1 << 40)).finish()
+    };
+    assert!(first.is_none_or(|it| it.found.degraded));
+    shop.cluster.release();
+    assert_eq!(sold(&shop.check_out(b, &order)), 4);
+}
+
+/// Its client may have had no answer.
+#[test]
+fn a_checkout_that_is_stored_after_a_merge_takes_nothing_from_the_shopper() {
+    let mut shop = Shop::open();
+    let keys = shop.carts();
+    let order = checkout(&keys[0], 7);
+    {
+        let cluster = &RefCell::new(&mut shop.cluster);
+        let [a, b, _] = shop.hosts.map(|host| Door { cluster, host });
+        let mut taking = Errand::new(order.run(&b, 1 << 40));
+        taking.advance(1);
+        run(
+            &mut cluster.borrow_mut(),
+            a.host,
+            &merge(&keys, Terms::default()),
+        )
+        .unwrap();
+        taking.advance(1);
+    }
+    shop.cluster.run_for(seconds(400));
+    assert_eq!(keys.map(|it| shop.shown(&it)), ["", "4 mug"]);
+}
