@@ -116,6 +116,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Transactions](transactions.md): `MULTI` works on one key, after refusing it let discarded writes through.
 - [Strings and details](reserved-fields.md): they are fields that no client can name, and a key that got both a `SET` and an `HSET` shows both.
 - [Sets, lists and counters](sets-lists-and-counters.md): they are ordinary fields, and an amount adds up because each of its digits is added as units.
+- [A checkout's record is its claim](exclusive-checkouts.md): it reads back and cedes what a rival has, with no lock and no clock. Why merges do not commit with a record first.
 - [Checkouts and moves](checkouts-and-moves.md): `take` leaves a record in its cart, and a merge's terms only leave a part of its graft unsent.
 - [Merging a guest's cart](merging-carts.md) (superseded): the merge first stored what it would move, so that a retry repeated exactly the same add.
 - [Grafts](grafts.md): a merged unit's dot is worked out from the guest's, so merges count once with no plan and no idempotency key.
@@ -387,8 +388,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A cart lost its deadline, and expired lines came back](bug-deadline-lost-with-a-node-down.md) (fixed): footings took silence for a checkout.
 - [A line that was saved for later and moved back expired](bug-line-moved-back-expires.md) (fixed): the deadline of the emptied cart was only idle.
 - [An add expired with a guest's cart that a login had emptied](bug-add-expires-after-a-login.md) (fixed): a merge left the deadline live.
-- [An add beside a login expired, and a checkout beside one sold a line twice](bug-requests-race-with-a-merge.md) (partly fixed): a merge took no turn.
-- [A checkout got lines that a merge was moving](bug-checkout-gets-moving-lines.md) (partly fixed): it now waits. Taking sold lines back lost some.
+- [An add beside a login expired, and a checkout beside one sold a line twice](bug-requests-race-with-a-merge.md) (fixed): a merge took no turn.
+- [A checkout got lines that a merge was moving](bug-checkout-gets-moving-lines.md) (fixed): waiting was not enough, and taking sold lines back lost some.
 - [Edits during a merge were miscounted, or got the wrong deadline](bug-edits-during-a-merge.md) (fixed): it moved only what its first read had shown.
 - [Lines expired from a cart that showed no deadline](bug-deadline-that-no-read-shows.md) (fixed): reads went by the latest birth.
 - [A checkout in a split undid a renewal](bug-degraded-read-spares-a-void-deadline.md) (fixed): old drops could not be told from new.

@@ -1,6 +1,6 @@
 # A checkout got lines that a merge was moving
 
-*2027-01-09. Status: partly fixed. Found by the simulator's search of merges, and then on real nodes.*
+*2027-01-09. Status: fixed, since [a checkout reads back](exclusive-checkouts.md). Found by the simulator's search of merges, and then on real nodes.*
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Edits during a merge were miscounted, or got the wrong deadline
 
-*2027-01-09. Status: fixed while requests take turns. Found by independent testing by a model, of clients.*
+*2027-01-09. Status: fixed while requests take turns, now [however busy the guest is](exclusive-checkouts.md#a-guest-that-never-rests). Found by independent testing by a model, of clients.*
 
 ## How it showed
 

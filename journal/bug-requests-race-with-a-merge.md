@@ -1,6 +1,6 @@
 # An add beside a login expired, and a checkout beside one sold a line twice
 
-*2027-01-09. Status: the add is fixed. The checkout is fixed while requests take turns.*
+*2027-01-09. Status: fixed. What this entry leaves open was [closed later](exclusive-checkouts.md).*
 
 ## How it showed
 
