@@ -103,7 +103,12 @@ impl World {
         if is_degraded(nodes) {
             correction.ended = correction.ended.merge(&flags(delta, context, &allocation));
         }
-        self.store(nodes, delta);
+        let actor = Lane((nodes[0] as u64 + 1) << 12).actor();
+        let traces = match std::env::var("TRACES") {
+            Ok(_) => super::traces::of_a_write(home, delta, actor, now),
+            Err(_) => Row::default(),
+        };
+        self.store(nodes, &delta.merge(&traces));
         let amended = stamped(delta.clone(), correction.stamp.unwrap_or(stamp), |_| true);
         (self.amendments).push((nodes, amended.merge(&correction.ended)));
     }
@@ -459,6 +464,11 @@ fn checkouts_are_to_deadlines_what_removals_are() {
 
 /// No deadline passes before the heal. With `any`, a request may reach any two nodes.
 fn split_against_redis(seed: u64, any: bool) {
+    split_with(seed, any, false, false);
+}
+
+/// With `is_one_sided`, only the small side takes requests in the split. Says whether a line was late.
+fn split_with(seed: u64, any: bool, is_one_sided: bool, is_exact: bool) {
     let (mut world, mut redis, random) =
         (World::of(seed), Redis::default(), &mut Rng::with_seed(seed));
     let sides: [&[usize]; 2] = [&[0, 1], &[2, 3, 4]];
@@ -471,7 +481,7 @@ fn split_against_redis(seed: u64, any: bool) {
         } else if any {
             &[0, 1, 2, 3, 4]
         } else {
-            sides[usize::from(step >= cut && random.bool())]
+            sides[usize::from(step >= cut && (is_one_sided || random.bool()))]
         };
         let nodes = two_of(side, random);
         match random.u8(..9) {
@@ -520,6 +530,7 @@ fn split_against_redis(seed: u64, any: bool) {
         }
     }
     ends.sort_unstable();
+    let mut is_late = false;
     for end in ends {
         world.now = end + 1;
         let (shown, log) = (world.view(&[0, 1, 2, 3, 4]).lines, &world.log);
@@ -528,7 +539,13 @@ fn split_against_redis(seed: u64, any: bool) {
             shown.is_superset(expected),
             "an add is lost: seed {seed} shows {shown:?} for {expected:?}: {log:?}"
         );
+        is_late |= shown != *expected;
     }
+    assert!(
+        !(is_exact && is_late),
+        "a line has outlived its cart: seed {seed} {:?}",
+        world.log
+    );
 }
 
 #[test]
