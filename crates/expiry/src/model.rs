@@ -660,3 +660,16 @@ fn a_renewal_whose_cart_is_emptied_before_it_is_saved_takes_no_later_add_beyond_
         }
     }
 }
+
+#[test]
+fn bytes_of_an_expired_cart_that_had_a_removal() {
+    let (mut world, random) = (World::default(), &mut Rng::with_seed(0));
+    world.add([0, 1]);
+    let read = world.read([0, 1]);
+    world.add([0, 1]);
+    world.remove([0, 1], &read, true, random);
+    world.renew_on(ALL);
+    let (row, end) = (world.merged(ALL), Timestamp(2000 * STEP));
+    let left = row.merge(&Timeline::as_of(&row, end).destruction(end).unwrap());
+    println!("census: it leaves {} bytes", left.encode().len());
+}

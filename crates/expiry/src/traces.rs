@@ -1,11 +1,11 @@
-//! A trial: each removal leaves a **trace**, and one that has seen all others and leaves a line lengthens a **chain**.
+//! A trial: each removal leaves a **trace**, and one that takes a deadline's last witness but leaves a line saves a **relay**.
 //!
-//! If the chain has grown by as much as the traces since a deadline was given, its cart has never been empty since.
+//! If a relay names every trace, its deadline's cart has never been empty.
 //! Only the model writes these. `journal/traces-of-removals.md` says why.
 
 use cartwheel_causal::{Actor, Lane, Row, Span};
 
-use super::records::Lifetime;
+use super::records::Record;
 
 /// Both are in shadow lanes that no sign has. The chain's belongs to no actor.
 const SHADOW: u64 = 1 << 63;
@@ -16,18 +16,21 @@ pub(super) fn all_in(row: &Row) -> Row {
     Row::killing(row.spans().filter(is_one))
 }
 
-/// The traces and links that a row has beyond those that a deadline lists.
-fn since(deadline: &Lifetime, row: &Row) -> [u64; 2] {
-    let news = all_in(row).without(&deadline.hidden);
-    [false, true].map(|is_chain| {
-        let spans = news.spans().filter(|it| (it.lane == CHAIN) == is_chain);
-        spans.map(Span::units).sum()
-    })
+/// "These deadlines' cart had not been empty, after all the removals that left these traces."
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Relay {
+    deadlines: Row,
+    traces: Row,
 }
 
-pub(super) fn vouch_for(deadline: &Lifetime, row: &Row) -> bool {
-    let [traces, links] = since(deadline, row);
-    links > 0 && links == traces
+impl Record for Relay {
+    const FIELD: &[u8] = super::records::DATING;
+    const TAG: u8 = b'r';
+}
+
+pub(super) fn vouch_for(deadline: Span, row: &Row) -> bool {
+    Relay::all_in(row)
+        .any(|(_, it)| it.deadlines.has_seen(deadline) && it.traces.covers(&all_in(row)))
 }
 
 /// What a home adds to a delta.
@@ -38,7 +41,7 @@ pub(super) fn of_a_write(
     home: Actor,
     now: cartwheel_causal::Timestamp,
 ) -> Row {
-    use super::records::Record;
+    use super::records::Lifetime;
 
     let next = |lane| {
         let end = copy
@@ -60,14 +63,32 @@ pub(super) fn of_a_write(
         return Row::default();
     }
     let trace = next(Lane(SHADOW | home.lane(CHAIN.number()).0));
-    let is_unbroken = |(_, it): (Span, Lifetime)| {
-        let [traces, links] = since(&it, copy);
-        traces == links && !it.is_orphan(copy, None)
-    };
+    let holds =
+        |(dots, it): &(Span, Lifetime)| it.has_witness(copy, None) || vouch_for(*dots, copy);
     let leaves_a_line =
         super::timeline::Timeline::at(copy, now).has_line(|(dots, _)| !delta.has_seen_any(dots));
-    match leaves_a_line && Lifetime::all_in(copy).any(is_unbroken) {
-        true => trace.merge(&next(CHAIN)),
-        false => trace,
+    let after = copy.merge(delta);
+    let in_need = Lifetime::all_in(copy)
+        .filter(holds)
+        .filter(|it| !it.1.has_witness(&after, None));
+    let deadlines = Row::killing(in_need.map(|it| it.0));
+    if !leaves_a_line || deadlines.is_empty() {
+        return trace;
     }
+    let traces = all_in(copy).merge(&trace);
+    let value = &Relay { deadlines, traces }.encode();
+    let lane = cartwheel_causal::derived_actor("cartwheel relay", value, 0, None).lane(0);
+    let relay = cartwheel_causal::Assignment {
+        timestamp: now,
+        value,
+    };
+    trace.merge(&Row::assigning(
+        Relay::FIELD,
+        relay,
+        Span {
+            lane,
+            start: 0,
+            end: 1,
+        },
+    ))
 }
