@@ -85,3 +85,31 @@ fn a_deadline_that_a_checkout_missed_lends_no_time_to_the_next_carts() {
 fn nor_does_a_deadline_that_saw_no_cart() {
     adds_after_the_next_cart_has_expired(false);
 }
+
+mod known_issues {
+    use cartwheel_sim::remove;
+
+    use super::*;
+
+    /// Had the mug been removed before the pen came, the cart would have been empty, and every node would be as it is.
+    #[test]
+    #[should_panic = "the pen has outlived its cart"]
+    fn a_cart_that_was_never_empty_keeps_its_deadline_although_each_side_removed_a_line() {
+        let key = cart("k");
+        let (mut cluster, [large, _, small]) = nine(&key);
+        cluster.save(large, &key, add("mug", 1));
+        cluster.save(large, &key, add("hat", 1));
+        renew(&mut cluster, large, &key, 60);
+        cluster.run_for(seconds(2));
+        cut_off(&mut cluster, small);
+        let read = cluster.read(small, &key);
+        cluster.save(small, &key, remove(read, "hat"));
+        cluster.save(small, &key, add("pen", 1));
+        let read = cluster.read(large, &key);
+        cluster.save(large, &key, remove(read, "mug"));
+        heal(&mut cluster);
+        cluster.run_for(seconds(70));
+        let shown = cluster.shows(large, &key);
+        assert_eq!(shown, "nothing", "the pen has outlived its cart");
+    }
+}
