@@ -147,7 +147,9 @@ fn conclude(local: &mut Local, ticket: Ticket, reply: Option<Reply>) -> Progress
 /// For a request to these owners that `began` then. It asks the panel if need be.
 fn support(local: &mut Local, owners: &[NodeId], began: Time) -> Support {
     let backing = local.backing(owners, began);
-    let owners_are_most = backing != Backing::Enough && local.panel.is_mostly(owners);
+    let owners_are_most = backing != Backing::Enough
+        && !local.has_outdated_members()
+        && local.panel.is_mostly(owners);
     Support {
         backing,
         owners_are_most,

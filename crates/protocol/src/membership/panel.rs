@@ -152,6 +152,12 @@ impl Local {
         self.now < self.panel.doubt_ends || owners.iter().any(|it| self.is_down(*it))
     }
 
+    /// Whether the [note of W](crate::Settings::noted_w) tells of a change of data centers that the member list lacks. A write may then be only
+    /// on owners that neither this node nor its panel has heard of.
+    pub fn has_outdated_members(&self) -> bool {
+        (self.settings.noted_w).is_some_and(|it| it.stage > self.view.datacenters().stage())
+    }
+
     /// Whether so much of the panel is down that it could back no request to these owners. It asks nobody.
     pub fn has_lost_most(&self, owners: &[NodeId]) -> bool {
         self.may_be_cut_off(owners) && !self.is_most_of_panel_up()
@@ -159,7 +165,9 @@ impl Local {
 
     /// For a request that `began` at some time, and may do without some of these owners. It asks the panel if need be.
     pub fn backing(&mut self, owners: &[NodeId], began: Time) -> Backing {
-        if !self.may_be_cut_off(owners) {
+        if self.has_outdated_members() {
+            return Backing::Lacking;
+        } else if !self.may_be_cut_off(owners) {
             return Backing::Enough;
         }
         // With every owner down there is no quorum to back.

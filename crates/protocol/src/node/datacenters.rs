@@ -56,9 +56,7 @@ impl Node {
     /// If no seed knows of the noted change, the cluster has been restored from before it, or founded again.
     fn drop_outdated_w(&mut self) {
         let datacenters = self.local.view.datacenters();
-        if (self.local.settings.noted_w).is_some_and(|it| it.stage > datacenters.stage())
-            && self.gossip.has_heard_all_seeds(&self.local)
-        {
+        if self.local.has_outdated_members() && self.gossip.has_heard_all_seeds(&self.local) {
             (_, self.local.settings.w) = datacenters.quorums(self.local.configured_quorums);
             self.local.settings.noted_w = None;
         }

@@ -556,6 +556,34 @@ fn a_lone_node_on_a_disk_from_before_w_rose_saves_nothing() {
     write_alone(&mut cluster);
 }
 
+/// They are most of the members that their disks list. The third, which is a seed, is out of reach, so only the note knows better.
+#[test]
+fn two_nodes_on_disks_from_before_w_rose_give_no_stale_strict_read() {
+    let (key, mut cluster) = (cart("ada"), founded(1, Shape::default(), 0));
+    let owner = cluster.owners(&key)[0];
+    cluster.save(
+        owner,
+        &key,
+        Write {
+            w: 1,
+            ..add("pen", 1)
+        },
+    );
+    let founders = [owner, (owner + 1) % 3];
+    let old = Vec::from_iter(founders.iter().map(|it| cluster.snapshot(*it)));
+    grow_to_three(&mut cluster);
+    let seen = cluster.read(A, &key);
+    cluster.save(A, &key, remove(seen, "pen"));
+    cluster.settle();
+    founders.iter().for_each(|it| cluster.crash(*it));
+    old.into_iter().for_each(|it| cluster.roll_back(it));
+    cluster.isolate(&founders);
+    founders.iter().for_each(|it| cluster.start(*it));
+    cluster.run_for(seconds(10));
+    let shown = crate::known_issues::read_strictly(&mut cluster, owner, &key, 1);
+    assert_eq!(shown, "refused");
+}
+
 mod known_issues {
     use super::*;
 
