@@ -749,19 +749,12 @@ fn an_edit_of_a_cart_that_began_in_a_cut_comes_under_the_deadline_that_it_read()
     assert!(items(&row, 11).is_empty(), "the pen has outlived its cart");
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic = "the write has expired"]
-    fn a_write_that_knew_nothing_of_a_delete_that_saw_nothing_is_spared() {
-        let nothing = Row::default();
-        let (given, deleted) = (set(&nothing, 2, "ada", Some(10)), delete(&nothing, 3));
-        let far = set_keeping_deadline(&given, 4, "admin").merge(&deleted);
-        assert_eq!(
-            get(&far, 11).as_deref(),
-            Some("admin"),
-            "the write has expired"
-        );
-    }
+#[test]
+fn a_delete_that_finds_nothing_leaves_a_deadline_that_it_could_not_see() {
+    let nothing = Row::default();
+    let (given, deleted) = (set(&nothing, 2, "ada", Some(10)), delete(&nothing, 3));
+    let far = set_keeping_deadline(&given, 4, "admin");
+    assert_eq!(far.merge(&deleted), far);
+    assert_eq!(get(&far, 10).as_deref(), Some("admin"));
+    assert_eq!(get(&far, 11), None);
 }

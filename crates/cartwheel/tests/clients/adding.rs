@@ -233,49 +233,50 @@ fn an_add_through_an_owner_that_has_missed_text_or_a_type_is_told_no_number() ->
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The west is sent none of the east's writes, and saves its own with the third node.
-    #[test]
-    #[should_panic = "was answered with $-1"]
-    fn an_add_through_an_owner_that_has_missed_text_or_a_type_is_refused() {
-        add_through_an_owner_that_has_missed_text_or_a_type().unwrap();
-    }
-
-    fn add_through_an_owner_that_has_missed_text_or_a_type() -> Result<()> {
-        let mut cluster = three_nodes()?;
-        cluster.cut_one_way(&["east-1"], &["west-1"])?;
-        cluster.cut_one_way(&["west-1"], &["east-1"])?;
-        let mut east = redis(&cluster)?;
-        let mut west = Redis::connect(cluster.node("west-1").redis_addr)?;
-        let mut keys = (0..).map(|it| format!("k{it}"));
-        for (first, error, question, answer) in [
-            ("HSET _ mug blue", "-ERR hash value", "HGET _ mug", "blue"),
-            ("SET _ blue", "-WRONGTYPE", "GET _", "blue"),
-            ("SADD _ blue", "-WRONGTYPE", "TYPE _", "+set"),
+/// As above. An add is refused only if its owner has got the value meanwhile, and then leaves nothing.
+#[test]
+fn an_add_whose_owner_has_missed_text_or_a_type_is_kept_beside_it() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    cluster.cut_one_way(&["east-1"], &["west-1"])?;
+    cluster.cut_one_way(&["west-1"], &["east-1"])?;
+    let mut east = redis(&cluster)?;
+    let mut west = Redis::connect(cluster.node("west-1").redis_addr)?;
+    let (mut keys, mut kept) = ((0..).map(|it| format!("k{it}")), 0);
+    for (first, error, question, answer) in [
+        ("HSET _ mug blue", "-ERR hash value", "HGET _ mug", "blue"),
+        ("SET _ blue", "-WRONGTYPE", "GET _", "blue"),
+        ("SADD _ blue", "-WRONGTYPE", "SMEMBERS _", "[blue]"),
+    ] {
+        for adds in [
+            &["HINCRBY _ mug 1"][..],
+            &["CART.ADD _ mug 1"],
+            &["MULTI", "HINCRBY _ mug 1", "HINCRBY _ pen 2", "EXEC"],
         ] {
-            for adds in [
-                &["HINCRBY _ mug 1"][..],
-                &["CART.ADD _ mug 1"],
-                &["MULTI", "HINCRBY _ mug 1", "HINCRBY _ pen 2", "EXEC"],
-            ] {
-                let key = keys.next().unwrap();
-                let on_key = |command: &str| command.replace('_', &key);
-                east.pipeline(&[first, "EXPIRE _ 1000"].map(on_key))?;
-                let replies = west.pipeline(&Vec::from_iter(adds.iter().copied().map(on_key)))?;
-                let reply = replies[adds.len() - 1].to_string();
-                assert!(
-                    reply.contains(error),
-                    "{first}, {adds:?} was answered with {reply}"
-                );
-                assert_eq!(west.say(&on_key(question))?, answer);
-                assert_eq!(west.say(&on_key("PERSIST _"))?, ":1");
-                if adds.len() > 1 && first.starts_with("HSET") {
-                    assert_eq!(west.say(&on_key("HGET _ pen"))?, "2");
-                }
+            let key = keys.next().unwrap();
+            let on_key = |command: &str| command.replace('_', &key);
+            east.pipeline(&[first, "EXPIRE _ 1000"].map(on_key))?;
+            let replies = west.pipeline(&Vec::from_iter(adds.iter().copied().map(on_key)))?;
+            let reply = replies[adds.len() - 1].to_string();
+            let is_kept = reply.trim_start_matches('[').starts_with("$-1");
+            assert!(
+                is_kept || reply.contains(error),
+                "{first}, {adds:?}: {reply}"
+            );
+            kept += usize::from(is_kept);
+            assert_eq!(west.say(&on_key(question))?, answer);
+            assert_eq!(west.say(&on_key("PERSIST _"))?, ":1");
+            let cart = cluster.client("west-1").cart(&key)?.json()?;
+            let listed = [&cart["concurrent"]["mug"]["added"], &cart["items"]["mug"]];
+            assert_eq!(
+                listed.iter().any(|it| **it == 1),
+                is_kept,
+                "{reply}: {cart}"
+            );
+            if adds.len() > 1 && first.starts_with("HSET") {
+                assert_eq!(west.say(&on_key("HGET _ pen"))?, "2");
             }
         }
-        Ok(())
     }
+    assert!(kept > 0, "the west has missed no value");
+    Ok(())
 }

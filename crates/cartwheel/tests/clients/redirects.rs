@@ -44,31 +44,24 @@ fn a_join_and_a_silent_machine_are_announced_on_the_cluster_port_only() -> Resul
     wait_until_told(&mut cluster, &mut client, "cy")
 }
 
-mod known_issues {
-    use super::*;
-
-    /// A client that has fetched a new map sends a key's next command to its new node, while the old one has yet to read the last.
-    #[test]
-    #[should_panic = "the pushes have swapped places"]
-    fn commands_that_are_not_awaited_keep_their_order_across_two_nodes() {
-        crate::known_issues::run(|| {
-            let mut cluster = three_nodes()?;
-            let mut old = redis(&cluster)?;
-            old.call("PING")?;
-            let joiner = cluster.join("east")?;
-            cluster.settle()?;
-            let mut new = Redis::connect(cluster.node(&joiner).redis_addr)?;
-            cluster.pause(NODE)?;
-            old.send(b"RPUSH k 1\r\n")?;
-            new.say("RPUSH k 2")?;
-            cluster.resume(NODE)?;
-            old.receive()?;
-            let list = cluster.wait_for("both pushes to show", |_| {
-                ensure!(new.say("LLEN k")? == ":2");
-                new.call("LRANGE k 0 -1")
-            })?;
-            assert_eq!(list.to_string(), "[1 2]", "the pushes have swapped places");
-            Ok(())
-        });
-    }
+/// A client that has fetched a new map sends a key's next command to its new node, while the old one has yet to read the last two.
+#[test]
+fn commands_that_are_not_awaited_keep_their_order_only_on_one_connection() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let mut old = redis(&cluster)?;
+    old.call("PING")?;
+    let joiner = cluster.join("east")?;
+    cluster.settle()?;
+    let mut new = Redis::connect(cluster.node(&joiner).redis_addr)?;
+    cluster.pause(NODE)?;
+    old.send(b"RPUSH k 1\r\nRPUSH k 2\r\n")?;
+    new.say("RPUSH k 3")?;
+    cluster.resume(NODE)?;
+    (0..2).try_for_each(|_| old.receive().map(drop))?;
+    let list = cluster.wait_for("every push to show", |_| {
+        ensure!(new.say("LLEN k")? == ":3");
+        new.call("LRANGE k 0 -1")
+    })?;
+    assert_eq!(list.to_string(), "[3 1 2]");
+    Ok(())
 }

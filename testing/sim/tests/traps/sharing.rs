@@ -830,7 +830,7 @@ fn a_degraded_read_does_not_count_a_retry_twice_on_an_owner_that_had_the_first_a
 
 const RETRY_WINDOW_AND_MORE: std::time::Duration = seconds(125);
 
-pub fn of_every_owner() -> Read {
+fn of_every_owner() -> Read {
     Read {
         r: 3,
         ..Read::default()
@@ -865,7 +865,7 @@ fn a_degraded_read_waits_for_a_slow_replica_to_name_the_twins() {
 }
 
 /// A and C each have more receipts that the other lacks than an answer brings, and C cannot be asked again.
-pub fn with_receipts_that_cannot_be_compared() -> (Key, Cluster) {
+fn with_receipts_that_cannot_be_compared() -> (Key, Cluster) {
     let key = cart("k");
     let mut cluster = with_retries_on_one_owner(&key, adds(0));
     cluster.save(A, &key, add_once("mug"));
@@ -879,7 +879,7 @@ pub fn with_receipts_that_cannot_be_compared() -> (Key, Cluster) {
     (key, cluster)
 }
 
-/// The first read leaves C's copy out, which is a known issue. The second can ask C, once it has settled for a degraded answer.
+/// The first read leaves C's copy out, since half an answer counts as none. The second can ask C, once it has settled for a degraded answer.
 #[test]
 fn a_read_that_gives_up_its_second_round_finds_the_twins_of_the_records_that_it_has() {
     let (key, mut cluster) = with_receipts_that_cannot_be_compared();

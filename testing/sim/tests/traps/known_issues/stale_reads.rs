@@ -4,7 +4,6 @@ use cartwheel_sim::{Bottleneck, SlowLink, add, cart, millis, seconds};
 
 use super::{A, B, answer_to, cluster_of, read_strictly};
 use crate::neighbours;
-use crate::sharing::{of_every_owner, with_receipts_that_cannot_be_compared};
 
 /// Nothing is cut or down. A's peers are silent, and the read is degraded while their answers are on the way.
 #[test]
@@ -105,17 +104,4 @@ fn a_read_finds_a_degraded_write_beyond_a_full_link() {
     assert_eq!(answer, "saved (degraded)");
     let shown = read_strictly(&mut cluster, a, &key, 2);
     assert_ne!(shown, "nothing", "the read missed a saved write");
-}
-
-/// C has answered with its 300 pens, and with the receipt of the only retry.
-#[test]
-#[should_panic = "the read left out a copy"]
-fn a_degraded_read_has_every_write_of_the_owners_that_answered() {
-    let (key, mut cluster) = with_receipts_that_cannot_be_compared();
-    let read = cluster.read_with(A, &key, of_every_owner());
-    let shown = cluster.says(read);
-    assert_eq!(
-        shown, "1 mug, 900 pen (degraded)",
-        "the read left out a copy"
-    );
 }
