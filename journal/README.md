@@ -148,6 +148,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Small switches](switches.md): why each that belongs to no larger design is off by default.
 - [Routine work asks about one node's partitions](routine-work.md), and never waits for the whole cluster to settle.
 - [Finishing transactions](finishing-transactions.md): once one key is written the rest are, from reads that were made in time.
+- [An acknowledged byte](acknowledged-bytes.md): after a stall, a removal waits for proof that its client is there.
 
 ## Testing
 
@@ -182,6 +183,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [The last tests that changed for 0.2](review-of-tests-for-0-2.md): the search and two planted bugs prove less, and two bugs in deadlines that a checkout missed.
 - [The last tests that changed for format 7](review-of-tests-for-format-7.md): one rule of the checker excuses an open bug, and the rest are as strict or were wrong.
 - [Bugs](bugs.md): every bug found, and the method that found it.
+- [What no store can do: the proofs](proofs.md): each trigger of the known issues against its argument, and two that the arguments did not cover.
 
 ## Speed and scale
 
@@ -258,7 +260,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [`ZADD NX` undid a saved score](bug-zadd-nx-undoes-a-score.md) (fixed).
 - [Two renames onto one list gave one's head and the other's tail](bug-renamed-lists-hide-elements.md) (fixed).
 - [`MOVED` reordered a pipeline, and reached the program](bug-moved-reorders-a-pipeline.md) (fixed).
-- [A closed client's `DEL` wiped a later add, behind a slow link](bug-close-behind-a-slow-backlog.md) (fixed, unless the backlog looks like a live client).
+- [A closed client's `DEL` wiped a later add, behind a slow link](bug-close-behind-a-slow-backlog.md) (fixed).
 - [`RENAME` and watched transactions raced with other commands](bug-commands-on-several-keys-race.md) (fixed while commands take turns).
 - [A transaction moved a line into a full key, and it was in neither](bug-move-into-a-full-key.md) (fixed).
 - [An import or export went on in another cluster](bug-transfer-strays-into-another-cluster.md) (fixed): each request now names its cluster.

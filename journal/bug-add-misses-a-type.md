@@ -36,5 +36,5 @@ Of adds that race on another type, each can take the other's line for a sign tha
 
 These fail without the fix: `an_add_that_is_kept_beside_another_type_is_answered_with_no_quantity`, `an_add_to_what_may_be_a_string_is_told_no_number`,
 `no_add_or_merge_changes_the_type_of_a_key` and `a_write_with_a_context_may_replace_text_and_may_not_add_to_it`. `only_a_retry_whose_line_has_gone_is_told_zero` has the last case.
-`an_add_with_an_idempotency_key_is_refused_for_text_that_its_home_has_missed` and `an_add_through_an_owner_that_has_missed_text_or_a_type_is_refused` are expected to fail.
+The rest was later [judged right](proofs.md#right-as-they-are).
 `an_add_through_an_owner_that_has_missed_text_or_a_type_is_told_no_number` demands that such an add never answers a number.

@@ -1,6 +1,6 @@
 # A closed client's `DEL` wiped a later add, behind a slow link
 
-*2027-01-09. Status: fixed, unless the backlog looks like a live client.*
+*2027-01-09. Status: fixed. What was left is cured by [an acknowledged byte](acknowledged-bytes.md).*
 
 ## How it showed
 
@@ -23,7 +23,7 @@ No add was lost at 2 or 0.5 Mbit/s.
 
 ## Tests
 
-`a_backlog_that_trickles_in_may_hide_a_close` and `a_client_that_goes_on_sending_whole_commands_is_not_doubted`.
+`a_backlog_that_trickles_in_may_hide_a_close` and `a_client_that_goes_on_sending_whole_commands_is_not_refused`.
 
 ## Cost
 

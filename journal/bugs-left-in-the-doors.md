@@ -1,6 +1,6 @@
 # Five bugs that were given tests, and no fix
 
-*2027-01-09. Status: open.*
+*2027-01-09. Status: partly open. The stale count and the commands on two connections are [no bugs](proofs.md).*
 
 Each was found by independent testing or review by a model, and each test is expected to fail. The cures below were worked out against the code. Only that for the deadline was built.
 
