@@ -27,6 +27,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Cheaper stamps](cheaper-stamps.md): no sorts, which takes a fifth to a half off decoding, merging and encoding a row.
 - [Flags and drops](flags-and-drops.md): a degraded write says what a deadline may have missed.
 - [Carts that meet](carts-that-meet.md): a new line joins the one with the deadline, and a dropped deadline lends no time.
+- [Traces of removals](traces-of-removals.md): they would keep some deadlines through a split, at 44 bytes for an expired key.
 - [Missed deadlines](missed-deadlines.md): a checkout drops a renewal that it could not see, so that takes no later add.
 - [Old actors](shedding.md): forgetting old tombstones can lose or revive a write, so rows keep them.
 - [Spent dots](spent-dots.md): contexts leave out what has ended on every owner's disk.
