@@ -13,7 +13,6 @@ use crate::dots::Dots;
 use crate::encoding::put;
 use crate::graft::derived_actor;
 use crate::labels::Kind;
-use crate::row::{DEAD, Run};
 use crate::{
     Assignment, Field, Line, Row, Span, Timestamp, Value, details_of, is_item, item_detailed_by,
 };
@@ -27,23 +26,6 @@ pub struct Terms {
     pub plain: BTreeSet<Field>,
     /// A line ends with the larger of its two quantities.
     pub takes_larger: bool,
-}
-
-impl Row {
-    /// The lanes that have just what a merge leaves of its idempotency key and its terms: the first two dots and one more, all dead.
-    /// Three removed units look the same, unless an emptying has ended their shadows.
-    #[must_use]
-    pub fn likely_merge_receipts(&self) -> Self {
-        let is_likely = |runs: &&[Run]| {
-            let first = runs[0].span;
-            (first.start == 0 && first.end >= 2)
-                && runs.iter().all(|it| it.state == DEAD)
-                && runs.iter().map(|it| it.span.units()).sum::<u64>() == 3
-                && !self.was_emptied_of(&Self::killing([first]))
-        };
-        let lanes = self.runs.chunk_by(|a, b| a.span.lane == b.span.lane);
-        Self::killing(lanes.filter(is_likely).flatten().map(|it| it.span))
-    }
 }
 
 impl Terms {

@@ -45,7 +45,6 @@ fn most_percent(issue: KnownIssue) -> u64 {
         KnownIssue::MissedUntilLinkIsMeasured
         | KnownIssue::StaleUntilRevertIsNoticed
         | KnownIssue::WriteInSnapshotIsMadeAgain => 1,
-        _ => 9,
     }
 }
 

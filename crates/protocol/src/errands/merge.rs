@@ -17,7 +17,9 @@ use cartwheel_ring::Key;
 use super::holds::Holds;
 use super::remainder::Remainder;
 use crate::expiry;
-use crate::{Edit, Evidence, Found, Level, Read, Refusal, Reply, Request, Saved, Source, Write};
+use crate::{
+    Carried, Edit, Evidence, Found, Level, Read, Refusal, Reply, Request, Saved, Source, Write,
+};
 
 /// An attempt claims anew when its lines have changed under it, but only so often.
 const MOST_READS: usize = 13;
@@ -126,6 +128,7 @@ struct Carts<Permit> {
 /// The last two writes of a merge.
 struct Move<Permit> {
     graft: Row,
+    carried: Carried,
     /// Says which cart the graft joins, if a read could tell.
     stamp: Option<Change>,
     remainder: Option<Box<Remainder>>,
@@ -215,6 +218,7 @@ impl Merge {
             let edit = Edit::Cart(changes.chain(planned.stamp.clone()).collect());
             Write {
                 w: self.w,
+                carried: planned.carried.clone(),
                 ..Write::of(self.cart.clone(), edit)
             }
         };
@@ -303,7 +307,6 @@ impl Merge {
                     mut clearing,
                 } => {
                     let mut whole = None;
-                    let unread = Row::default();
                     if self.terms.depend_on_the_shopper() && graft.has_contents() {
                         let shopper = carts
                             .shopper
@@ -316,13 +319,10 @@ impl Merge {
                             graft = self.terms.fit(whole.insert(graft), guest, &shopper.decoded);
                         }
                     }
+                    let mut carried = Carried::default();
                     if attempt.sends_every_line {
-                        let carts = cartwheel_causal::Carts {
-                            source: self.guest.as_bytes(),
-                            guest,
-                            shopper: carts.shopper.as_ref().map_or(&unread, |it| &it.decoded),
-                        };
-                        graft = self.terms.sending(&graft, carts);
+                        (graft, carried) =
+                            self.sending(&graft, &carts.guest, carts.shopper.as_ref());
                     }
                     if let Some(shopper) = &carts.shopper {
                         let limit = door.max_cart_bytes();
@@ -360,6 +360,7 @@ impl Merge {
                         leaves_claimed_lines: attempt.claims_any_of(&left)
                             || attempt.has_left_any_of(&left, &stored),
                         graft,
+                        carried,
                         stamp: shopper.and_then(|it| it.moment.stamping(Some(&it.decoded), None)),
                         remainder: remainder.map(Box::new),
                         clearing: (!clearing.is_empty()).then(|| Write {
@@ -372,6 +373,19 @@ impl Merge {
             }
         }
         Err(Inexact::KeptChanging.into())
+    }
+
+    /// What to save of a graft, and the receipts that go with that.
+    fn sending(&self, graft: &Row, guest: &Found, shopper: Option<&Found>) -> (Row, Carried) {
+        let unread = Row::default();
+        let carts = cartwheel_causal::Carts {
+            source: self.guest.as_bytes(),
+            guest: &guest.decoded,
+            shopper: shopper.map_or(&unread, |it| &it.decoded),
+        };
+        let sent = self.terms.sending(graft, carts);
+        let carried = Carried::of(&guest.attempts, carts, &self.cart, &sent);
+        (sent, carried)
     }
 
     /// Saves a delta of the guest's cart on a majority, whatever W the client has asked for, unless the merge is `degraded`
@@ -418,6 +432,7 @@ impl Merge {
                 r: Some(majority(door)),
                 strict: self.strict,
                 is_for_edit: with_shopper,
+                with_receipts: attempt.has_claimed() && attempt.sends_every_line,
                 after: self.after.clone(),
                 evidence: Evidence::Clocks,
                 ..Read::of(self.guest.clone())

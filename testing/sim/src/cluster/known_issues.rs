@@ -16,7 +16,6 @@ pub enum KnownIssue {
     RefusedAsRevertIsNoticed,
     WriteInSnapshotIsMadeAgain,
     WriteWaitsForMembersOrLeases,
-    MergeInASplitMovesARetry,
 }
 
 /// The first case of each that a run has met.
@@ -36,7 +35,6 @@ impl fmt::Display for KnownIssue {
                 "a write that is under way in a snapshot is made again"
             }
             Self::WriteWaitsForMembersOrLeases => "a write takes over 2 s while a further member fails or is slow, or a lease runs out",
-            Self::MergeInASplitMovesARetry => "a degraded merge doubles an add that was retried",
         })
     }
 }

@@ -667,6 +667,30 @@ fn a_removal_through_a_node_that_has_yet_to_notice_a_cut_takes_nothing_from_the_
     log_in_on_the_small_side_and_tidy_up(seconds(0));
 }
 
+#[test]
+fn no_read_after_a_heal_shows_a_retried_add_that_both_sides_merged_twice() {
+    let (mut cluster, [a, _, c]) = guest_and_a_cut();
+    for host in [a, c] {
+        let (field, quantity) = (b"pen"[..].into(), 1);
+        let write = Write {
+            idempotency_key: Some("pen".into()),
+            ..Write::of(
+                cart(GUEST),
+                Edit::Cart(vec![Change::Add { field, quantity }]),
+            )
+        };
+        cluster.ask_unrecorded(host, Request::Write(write));
+        merge_after(&mut cluster, host, Row::default());
+    }
+    cluster.heal();
+    for _ in 0..500 {
+        let found = read(&mut cluster, a, ADA);
+        assert!(found.decoded.quantity(b"pen") < 2, "the pen shows twice");
+        cluster.run_for(millis(10));
+    }
+    assert_eq!(shown(&mut cluster, c, ADA), "1 hat, 2 mug, 1 pen");
+}
+
 mod known_issues {
     use super::*;
 
@@ -711,29 +735,5 @@ mod known_issues {
     fn a_merge_follows_a_removal_that_a_later_clear_repeats() {
         let [left, _] = remove_merge_and_clear();
         assert_eq!(left, "2 mug", "a removed line came back");
-    }
-
-    #[test]
-    #[should_panic = "the pen shows twice"]
-    fn no_read_after_a_heal_shows_a_retried_add_that_both_sides_merged_twice() {
-        let (mut cluster, [a, _, c]) = guest_and_a_cut();
-        for host in [a, c] {
-            let (field, quantity) = (b"pen"[..].into(), 1);
-            let write = Write {
-                idempotency_key: Some("pen".into()),
-                ..Write::of(
-                    cart(GUEST),
-                    Edit::Cart(vec![Change::Add { field, quantity }]),
-                )
-            };
-            cluster.ask_unrecorded(host, Request::Write(write));
-            log_in(&mut cluster, host);
-        }
-        cluster.heal();
-        for _ in 0..500 {
-            let found = read(&mut cluster, a, ADA);
-            assert!(found.decoded.quantity(b"pen") < 2, "the pen shows twice");
-            cluster.run_for(millis(10));
-        }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use cartwheel_causal::{Field, Row, Terms};
 use cartwheel_protocol::Time;
 
-use crate::{KnownIssue, millis, seconds};
+use crate::{millis, seconds};
 
 /// How many items a household has whose units share lines.
 pub const ITEMS: usize = 3;
@@ -124,7 +124,6 @@ pub enum Fate {
     MayHaveExpired,
     /// It is in several places, or none, as the manual allows.
     Excused,
-    Known(KnownIssue),
     Lost,
     Doubled,
 }
@@ -225,11 +224,8 @@ impl Books {
         }));
         let mut causes = vec![Fate::Doubled];
         for (index, &(entry, one)) in removers.iter().enumerate() {
-            if add.tries.len() > 1 && one.is_degraded {
-                causes.push(match entry.wish {
-                    Wish::Take { .. } => Fate::Excused,
-                    _ => Fate::Known(KnownIssue::MergeInASplitMovesARetry),
-                });
+            if add.tries.len() > 1 && one.is_degraded && matches!(entry.wish, Wish::Take { .. }) {
+                causes.push(Fate::Excused);
             }
             for &(rival, other) in &removers[..index] {
                 let is_split = one.is_degraded || other.is_degraded;

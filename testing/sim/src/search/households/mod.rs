@@ -96,9 +96,6 @@ impl World {
                     Fate::InOnePlace => self.cluster.count_fault("unit in one place"),
                     Fate::MayHaveExpired => self.cluster.count_fault("unit expired"),
                     Fate::Excused => self.cluster.count_fault("unit excused"),
-                    Fate::Known(issue) => self
-                        .cluster
-                        .note_known_issue(issue, case(unit, "counts twice")),
                     Fate::Lost => panic!("{}", case(unit, "is lost")),
                     Fate::Doubled => panic!("{}", case(unit, "counts twice")),
                 }
