@@ -130,3 +130,31 @@ fn a_read_knows_of_a_write_whose_every_disk_has_failed() {
         Ok(())
     });
 }
+
+/// The first answer is the one that reaches the shop. No store can know that.
+#[test]
+#[should_panic = "a sold line is back"]
+fn a_checkout_stands_although_its_repeat_beyond_a_split_gets_nothing() {
+    run(|| {
+        let mut cluster = cluster_of(2)?;
+        cluster.cut_off(&cluster.names_in("west"))?;
+        cluster.client(WEST).add("ada", "pen", 1)?.json()?;
+        let take = |cluster: &Cluster, node| {
+            let (order, body) = ([("Idempotency-Key", "order")], serde_json::json!({}));
+            (cluster
+                .client(node)
+                .send_json("POST", "/v1/carts/ada/take", &order, &body)?)
+            .json()
+        };
+        ensure!(take(&cluster, WEST)?["items"]["pen"] == 1);
+        ensure!(take(&cluster, NODE)?["items"]["pen"].is_null());
+        cluster.heal()?;
+        cluster.settle()?;
+        let has_returned = cluster.wait_for("the pen to return", |cluster| {
+            ensure!(cluster.client(NODE).cart("ada")?.json()?["items"]["pen"] == 1);
+            Ok(())
+        });
+        assert!(has_returned.is_err(), "a sold line is back");
+        Ok(())
+    });
+}
