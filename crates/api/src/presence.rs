@@ -5,6 +5,8 @@
 //! the connection between the two. If the connection is still open, the read ended before the client gave up. The
 //! write then removes only what was there in time, however late it is stored.
 //!
+//! A deadline is the exception, since it takes what is added after it lands. So the node looks again as that gets its dots.
+//!
 //! A connection that is half closed looks the same as one that is closed, and is treated the same. So a write that
 //! only adds is let through, as one that needs no read is: it can take nothing from the cart.
 //!
@@ -14,9 +16,10 @@ use std::ffi::c_int;
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use cartwheel_causal::{Change, Row, makes_a_key};
+use cartwheel_protocol::StillWanted;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::ioctl::{Getter, Opcode, ioctl};
 
@@ -205,6 +208,12 @@ impl Client {
     /// Whether these changes would be refused, unless the client is first [heard](crate::limits::ReplyMemory::hear_client).
     pub fn must_hear_before(&self, read: &Row, changes: &[Change]) -> bool {
         self.presence.is_unheard() && Stake::of(read, changes) == Stake::Lines
+    }
+
+    /// For a write that may give a deadline. If the node drops that, its commands are to be worked out as for any closed connection.
+    pub fn while_open(self: &Arc<Self>) -> StillWanted {
+        let client = self.clone();
+        StillWanted(Arc::new(move |_| !client.presence.has_hung_up()))
     }
 
     /// Call before a pipeline's write that needs no read. It must not be made without the writes before it.

@@ -35,11 +35,16 @@ pub async fn save(
     let only_renews = adds.is_empty() && lifetime.is_some();
     let write = Request::Write(Write {
         lifetime,
+        is_still_wanted: lifetime.map(|_| client.while_open()),
         ..adding(key.clone(), adds)
     });
     let mut saved = match store::saved(execution.save(key, write).await) {
         Err(Failure::Refused(
-            Refusal::NotANumber | Refusal::OnlyAString | Refusal::Overflow | Refusal::NeedsARead,
+            Refusal::NotANumber
+            | Refusal::OnlyAString
+            | Refusal::Overflow
+            | Refusal::NeedsARead
+            | Refusal::Unwanted,
         )) => {
             return Ok(None);
         }

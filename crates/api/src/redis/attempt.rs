@@ -464,6 +464,7 @@ impl<'a> Attempt<'a> {
                 context: Some(found.context()),
                 takes_turn: true,
                 turn,
+                is_still_wanted: (!self.is_approved).then(|| client.while_open()),
                 // Of concurrent values the latest is shown, and no one clock is to say which that is.
                 timestamp: found.moment.clocks.map(|it| it.latest).unwrap_or_default(),
                 ..Write::of(self.key.clone(), Edit::Cart(changes))
@@ -474,7 +475,9 @@ impl<'a> Attempt<'a> {
                 }
                 Ok(
                     node::Reply::TooLarge { .. }
-                    | node::Reply::Refused(Refusal::OnlyDegraded | Refusal::Unavailable),
+                    | node::Reply::Refused(
+                        Refusal::OnlyDegraded | Refusal::Unavailable | Refusal::Unwanted,
+                    ),
                 ) => return Ok(Continue(None)),
                 reply => store::saved(reply),
             };

@@ -204,6 +204,47 @@ fn a_request_that_was_held_up_by_other_nodes_spares_what_was_added_since() -> Re
     Ok(())
 }
 
+/// The node's witness is far, so a write waits long for its dots. A `DEL` would find nothing meanwhile, and the deadline would
+/// then take the next cart.
+#[test]
+fn a_deadline_is_not_given_once_its_client_has_closed_while_it_waits_for_dots() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    cluster.slow_down(&[NODE], Duration::from_millis(100))?;
+    for write in ["HINCRBY KEY pen 1", "HSET KEY pen 1"] {
+        let command = format!("MULTI\r\n{write}\r\nEXPIRE KEY 1000\r\nEXEC");
+        let closes_in_time = |key: &str| {
+            let mut client = redis(&cluster)?;
+            let metric = |name| cluster.client(NODE).metric(name, &[]);
+            let withdrawn = || metric("cartwheel_writes_withdrawn_total");
+            let (before, sent) = (withdrawn()?, Instant::now());
+            send(&mut client, &command, key)?;
+            while metric("cartwheel_awaiting_witness")? == 0.0 && sent.elapsed() < TIMEOUT {
+                sleep(Duration::from_millis(5));
+            }
+            client.0.get_ref().shutdown(Shutdown::Write)?;
+            // The node has done with the request when it closes its side.
+            _ = client.0.read_to_end(&mut Vec::new());
+            anyhow::Ok(withdrawn()? > before)
+        };
+        let mut keys = (0..MOST_SET_UPS).map(|it| format!("{}{it}", &write[..4]));
+        let key = loop {
+            let Some(key) = keys.next() else {
+                bail!("{write} was always saved with its deadline");
+            };
+            if closes_in_time(&key)? {
+                break key;
+            }
+        };
+        assert_eq!(
+            redis(&cluster)?.say(&format!("HINCRBY {key} mug 10"))?,
+            ":10"
+        );
+        assert_eq!(redis(&cluster)?.say(&format!("HLEN {key}"))?, ":1");
+        assert_eq!(redis(&cluster)?.say(&format!("TTL {key}"))?, ":-1");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_client_that_half_closes_is_told_why_its_removal_was_not_made() -> Result<()> {
     const WHY: &str = "the write was dropped, because the connection was closed";
