@@ -28,6 +28,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Flags and drops](flags-and-drops.md): a degraded write says what a deadline may have missed.
 - [Carts that meet](carts-that-meet.md): a new line joins the one with the deadline, and a dropped deadline lends no time.
 - [Traces of removals](traces-of-removals.md): they would keep some deadlines through a split, at 44 bytes for an expired key.
+- [A renewal waits for a second owner](seconding-renewals.md): one that made no read is turned back if its cart has expired there.
 - [Missed deadlines](missed-deadlines.md): a checkout drops a renewal that it could not see, so that takes no later add.
 - [Old actors](shedding.md): forgetting old tombstones can lose or revive a write, so rows keep them.
 - [Spent dots](spent-dots.md): contexts leave out what has ended on every owner's disk.
@@ -302,7 +303,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A retry left its cart a short deadline that had never seen it](bug-retry-leaves-a-short-deadline.md) (fixed).
 - [A retry can shorten a renewal that a checkout has voided](bug-retry-shortens-a-void-renewal.md) (open).
 - [An add can expire with a deadline that a checkout beyond a cut should have dropped](bug-add-expires-after-a-checkout-beyond-a-cut.md) (fixed): it lent its time to another.
-- [A closed client's `EXPIRE` can take a later add](bug-closed-expire-takes-a-later-add.md) (open).
+- [A closed client's `EXPIRE` can take a later add](bug-closed-expire-takes-a-later-add.md) (fixed): the node looks for the close again as the write's dots come.
 - [An add that overflowed showed until it was taken back](bug-overflow-shows.md) (fixed): its home holds it back, or else it stays and answers nil.
 - [Five bugs that were given tests, and no fix](bugs-left-in-the-doors.md) (open).
 - [A removal behind a slow link lost its `expires_in`](bug-slow-removal-drops-its-lifetime.md) (fixed): a slow read passed for a repeat.

@@ -46,7 +46,7 @@ It would still lose the add if both sides removed the same line, since that row 
 - A first deadline that is given before its node notices a cut leaves no sign, so a checkout beyond the cut does not drop it. A node with no work for an owner notices nothing.
 - Two sides that empty a cart only between them drop no deadline. Neither saw it empty, and the row is that of a cart which never was.
 - An add can be amended *to* a birth that is itself about to be amended. A merge keeps the later of two amended births, so it outlives its cart.
-- An unanswered renewal through an owner that missed a shorter deadline brings lines back. A reader could void it, but cannot tell it from the last of a chain whose first was in time.
+- An unanswered renewal through an owner that missed a shorter deadline brought lines back. From level 13 it [waits for a second owner](seconding-renewals.md).
 - An old deadline whose lines were all removed takes no other line after an upgrade. That was listed as a bug, but formats 4 and 5 showed such a cart with no deadline, and [it may have been emptied](bug-line-outlives-its-cart.md). Its test now demands the line.
 
 ## The model of hiding

@@ -1,0 +1,39 @@
+# A renewal that made no read waits for a second owner
+
+*2027-01-09. Status: current, from level 13.*
+
+**Decision.** A home stores a plain `EXPIRE` that renews a deadline only once another owner has, and the key's next writes wait. An owner at which the cart had expired turns it back, and the entry voids it and reads.
+The wait is skipped within 0.1 s of the last renewal, and ends after 0.3 s.
+
+## The problem
+
+A home works such a renewal out from its own copy, which may lack a shorter deadline that has passed. The entry [voided it afterwards](missed-deadlines.md). Until then reads showed the expired lines, and if the entry crashed they stayed.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Always read first | A round trip more for nearly every write of a shop |
+| The owner that objects voids it | The shorter deadline may be on that owner alone, and the renewal saved on the others and answered. A saved renewal would be lost |
+| The home voids it | The entry may have had it saved by a second home. And the home may be the node that crashes |
+| Store the adds at once, and hold back only the deadline | A read or a crash would split a transaction |
+| A reader voids it, from a mark that a second owner gives | Until the mark comes, it cannot tell such a renewal from the successor of a saved one. That loses lines |
+| Every renewal waits for a second owner | An edit waits until its home has merged the turn before. On a hot cart each edit would wait a round trip |
+| Only one that comes over 0.1 s after the last waits | Chosen |
+
+The last is nearly exact, and needs no state. A shorter deadline has seen the renewal before it. If renewals follow each other within 0.1 s, one of them falls within any lifetime that is longer, and then holds as a concurrent renewal does.
+So only a lifetime of under 0.1 s can be missed, and `EXPIRE` counts in seconds.
+
+The wait ends after 0.3 s, since the writes behind it would lose their turns at 0.4 s, and turns must hold as a cut begins. Turning the write back at that point would give each renewal two more rounds and a read in an overload.
+So a home that is out of touch stores it, as in any split, and the entry still voids it if a late answer objects.
+
+## Cost
+
+No message is added. The home syncs after the second owner, and no longer beside it, so such a write takes up to one sync longer. Another write to the key that comes meanwhile waits for the rest of that round trip.
+
+## Tests
+
+`an_unanswered_renewal_through_an_owner_that_missed_an_expiry_brings_no_line_back` was expected to fail. `such_a_renewal_brings_no_line_back_whenever_it_is_read_or_its_home_crashes` tries 30 moments for each.
+`turns/renewals.rs` races other commands with the wait. Three rules have planted bugs.
