@@ -127,14 +127,6 @@ impl Context {
         names.filter(move |name| name.first() == Some(&first) || Self::may_be_hash(name))
     }
 
-    /// The context of a client who has seen only these of its dots.
-    pub(crate) fn among(&self, dots: &Row) -> Self {
-        Self {
-            row: among(&self.row, dots),
-            ..Self::default()
-        }
-    }
-
     /// Whether a context may know some longer field, which could be an item, by this name.
     pub(crate) fn may_be_hash(name: &[u8]) -> bool {
         name.len() == HASHED_FIELD_BYTES

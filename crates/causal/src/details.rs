@@ -4,27 +4,22 @@
 //! spares the details. It gives their dots a **reprieve**, which names those units, and they end when all of those are dead.
 //! No later removal could be relied on to end them: it may never have seen them, or spare them for the units of the first.
 //!
-//! A removal that cannot see the unit saves its [date](dates). A copy that has had both the unit and the details then **rescues** those, if the
-//! unit is the older: it keeps them under new dots, with a reprieve. A unit that was added after the removal begins a new line.
+//! A removal takes its turn, so in its own data center it sees every unit that comes before it. Any other unit has only the
+//! details that were sent with it.
 //!
 //! ```text
 //! reprieve = round:8 units        `units` is a row of dead dots; a merge keeps the later round
 //! ```
 
-mod dates;
-
 use std::collections::BTreeMap;
 
 use crate::dots::Dots;
-use crate::graft::images;
 use crate::labels::{Kind, Label};
 use crate::row::Stage;
-use crate::{Context, Field, Plan, Row, Span, Stamp, Value};
+use crate::{Context, Field, Plan, Row, Span, Value};
 
 /// Followed by an item's name: the details of that item's line.
 const DETAILS: u8 = 0xFE;
-/// The source of rescued details' dots, which is no key.
-const RESCUED: &[u8] = b"\xffrescued";
 
 pub fn details_of(item: &[u8]) -> Field {
     let mut field = Field::from_slice(&[DETAILS]);
@@ -90,46 +85,6 @@ impl Label<'_> {
 }
 
 impl Row {
-    /// This row, into which `copy` has been merged, with the details that this has taken from units which are older than their removal.
-    #[must_use]
-    pub fn rescuing_details(self, copy: &Self) -> Self {
-        let merged = self.ending_reprieves().unwrap_or(self);
-        let is_lost = |details: &&[u8]| !merged.has_line(details) && merged.has_line(&details[1..]);
-        let lost = Vec::from_iter(copy.fields_under(&[DETAILS]).filter(is_lost));
-        if lost.is_empty() {
-            return merged;
-        }
-        let (before, after) = (copy.hiding_moves(), merged.hiding_moves());
-        let rescued = lost.iter().filter_map(|it| after.rescued(&before, it));
-        merged.merge(&Self::merge_all(&mut Vec::from_iter(rescued)))
-    }
-
-    fn rescued(&self, copy: &Self, details: &[u8]) -> Option<Self> {
-        let item = item_detailed_by(details)?;
-        (self.line(item)).filter(|line| !matches!(line.value(), Value::Number(..=0)))?;
-        let stamps = copy.live_stamps().filter(|it| it.0 == details);
-        let given = stamps.filter_map(|it| it.2).max_by_key(|it| it.made)?;
-        // Details that have expired belong to an earlier cart.
-        let had_them = |stamp @ Stamp { made, born, .. }: Stamp| {
-            born.zip(given.born)
-                .is_none_or(|(own, theirs)| own <= theirs || stamp.is_lone())
-                && self.lost_details_since(details, given.made, made)
-        };
-        let units = self
-            .live_stamps()
-            .filter(|it| it.0 == item && it.2.is_some_and(had_them));
-        let units = Dots::from_iter(units.map(|it| it.1)).and(&copy.live_spans().collect());
-        let units = Some(Vec::from_iter(units.spans())).filter(|it| !it.is_empty())?;
-        let versions = copy.live_runs().filter(|it| it.0.field == details);
-        let again = versions.map(|(label, mut dots)| {
-            while self.has_seen_any(dots) {
-                dots = images(RESCUED, Label::units(details), dots)[0];
-            }
-            label.reprieved_for(&units, dots)
-        });
-        Some(Self::merge_all(&mut Vec::from_iter(again)).stamping(|_, _, _| Some(given)))
-    }
-
     /// This row with the details dead whose reprieves are over, if it has any.
     pub fn ending_reprieves(&self) -> Option<Self> {
         self.labels.iter().find_map(Label::split_off_reprieve)?;

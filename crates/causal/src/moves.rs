@@ -8,8 +8,6 @@
 
 mod dates;
 
-pub(crate) use dates::date;
-
 use std::borrow::Cow;
 
 use crate::encoding::{Malformed, take};

@@ -47,6 +47,12 @@ impl Causes {
         left.unless_empty()
     }
 
+    /// Whether a row has come further than one that keeps these can have.
+    pub fn are_outdone_by(&self, row: &Row) -> bool {
+        self.to_come.meets(&row.dots_from(Stage::Live))
+            || self.to_end.meets(&row.dots_from(Stage::Superseded))
+    }
+
     pub fn encode(&self, out: &mut Vec<u8>) {
         put(out, self.since.0);
         put_dots(out, &self.to_come);

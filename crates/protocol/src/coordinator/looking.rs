@@ -12,6 +12,7 @@ use std::sync::Arc;
 use super::basis::InTurn;
 use super::expiring::own_ticket;
 use super::readers::{Asker, ReadConvoys, Readers};
+use super::write::let_go;
 use super::writers::{Destination, WriteConvoys, Writer};
 use crate::local::Local;
 use crate::timing::write::CHECK_SIZE_UNTIL_AGE;
@@ -137,27 +138,30 @@ impl Waiting {
         let (last_turn, last_look) = self.last_try.take().unzip();
         let basis = found.as_ref().and_then(|it| it.basis.clone());
         let (found, mut writer) = (found.or(last_look), self.writer.clone());
-        let needs_its_turn = match writer.go_by(found.as_ref()) {
-            Ok(needs_its_turn) => needs_its_turn,
+        let needs_its_turn = writer.go_by(found.as_ref());
+        let (destination, since) = (self.destination.clone(), self.since);
+        let was_overtaken = last_turn.is_some();
+        let turn = basis.map(|basis| InTurn {
+            job: (last_turn.as_ref()).map_or_else(|| local.new_id().0, |it| it.job),
+            times_overtaken: last_turn.map_or(0, |it| it.times_overtaken.saturating_add(1)),
+            basis,
+        });
+        match turn.zip(found) {
+            Some((turn, found)) if needs_its_turn == Ok(true) => {
+                writer.take_turn(local, turn.clone());
+                self.last_try = Some((turn, found));
+                (writer.takes_turn, writer.before_its_look) = (true, Some(Arc::new(self)));
+            }
+            // It holds the key. All that found a hot cart empty would otherwise be saved one by one.
+            Some((turn, _)) if was_overtaken => let_go(local, &destination.key, &turn),
+            _ => {}
+        }
+        match needs_its_turn {
+            Ok(_) => writer.set_out(local.now, writes, destination, since),
             Err(refusal) => {
                 local.counters.refused_writes += 1;
-                return local.reply(writer.ticket, Reply::Refused(refusal));
+                local.reply(writer.ticket, Reply::Refused(refusal));
             }
-        };
-        let (destination, since) = (self.destination.clone(), self.since);
-        // One that has been overtaken holds the key, until it takes its turn.
-        if let Some((basis, found)) = basis.zip(found)
-            && (needs_its_turn || last_turn.is_some())
-        {
-            let turn = InTurn {
-                job: (last_turn.as_ref()).map_or_else(|| local.new_id().0, |it| it.job),
-                times_overtaken: last_turn.map_or(0, |it| it.times_overtaken.saturating_add(1)),
-                basis,
-            };
-            writer.take_turn(local, turn.clone());
-            self.last_try = Some((turn, found));
-            (writer.takes_turn, writer.before_its_look) = (true, Some(Arc::new(self)));
         }
-        writer.set_out(local.now, writes, destination, since);
     }
 }

@@ -565,6 +565,11 @@ pub(super) fn compare_rings(local: &mut Local, with: NodeId) {
 
 /// Lets go of the key that an edit holds, which has come to no change.
 pub(super) fn pass(local: &mut Local, ticket: Ticket, key: &Key, turn: &InTurn) {
+    let_go(local, key, turn);
+    local.reply(ticket, Reply::Saved(Saved::default()));
+}
+
+pub(super) fn let_go(local: &mut Local, key: &Key, turn: &InTurn) {
     for offer in &turn.basis.0.untaken {
         offer.decline(&mut local.peers, Outcome::Unknown);
     }
@@ -574,5 +579,4 @@ pub(super) fn pass(local: &mut Local, ticket: Ticket, key: &Key, turn: &InTurn) 
             .peers
             .send(owner, serve::Item::Pass(key.clone(), Id(turn.job)));
     }
-    local.reply(ticket, Reply::Saved(Saved::default()));
 }

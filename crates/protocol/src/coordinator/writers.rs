@@ -161,7 +161,8 @@ impl Writer {
             true => w.max(Some(local.settings.w)),
             false => w,
         };
-        let may_be_dated = context.is_some() && !plan.is_for_an_object;
+        let may_be_dated =
+            context.is_some() && !plan.is_for_an_object && local.settings.level < Level::V13;
         let mut date = may_be_dated.then(|| local.time().time);
         plan.began = date;
         plan.date = date.take_if(|_| may_miss_a_merge(local, &key, w));
@@ -378,9 +379,6 @@ impl Writer {
     /// Leaves their details to the lines of `cart` that the write leaves. It must not have its dots yet.
     fn spare_details(&mut self, cart: &Row) {
         if let Some(context) = &self.context {
-            if self.plan.repeats_a_removal(context, cart) {
-                (self.date, self.plan.date, self.plan.began) = (None, None, None);
-            }
             self.plan.spare_details(context, cart);
             self.make_delta_without_dots();
         }

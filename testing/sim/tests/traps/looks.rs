@@ -82,24 +82,9 @@ pub fn has_price_in_the_end(cluster: &mut Cluster, owners: [Host; 3]) -> bool {
     priced[0]
 }
 
-#[test]
-fn a_unit_that_was_out_of_a_checkouts_reach_keeps_its_price() {
-    for is_on_small_side in [true, false] {
-        for removal in removals() {
-            let (mut cluster, owners @ [a, _, c]) = priced_mug();
-            let [d, e] = neighbours(&cluster, c);
-            cluster.isolate(&[c, d, e]);
-            let (adder, remover) = if is_on_small_side { (c, a) } else { (a, c) };
-            save(&mut cluster, adder, cart("k"), None, add(b"mug"));
-            edit(&mut cluster, remover, removal);
-            assert!(has_price_in_the_end(&mut cluster, owners));
-        }
-    }
-}
-
 /// The add's owner stores it first either way.
 #[test]
-fn a_unit_that_overtakes_a_removal_has_the_price_only_if_it_was_added_before() {
+fn a_unit_that_overtakes_a_removal_in_another_data_center_never_has_the_old_price() {
     for is_before in [true, false] {
         for removal in removals() {
             let (mut cluster, owners @ [a, _, c]) = priced_mug();
@@ -119,13 +104,13 @@ fn a_unit_that_overtakes_a_removal_has_the_price_only_if_it_was_added_before() {
                 cluster.run_for(millis(50));
             }
             cluster.release();
-            assert_eq!(has_price_in_the_end(&mut cluster, owners), is_before);
+            assert!(!has_price_in_the_end(&mut cluster, owners));
         }
     }
 }
 
 #[test]
-fn a_deleted_cart_leaves_at_most_forty_bytes_with_its_date() {
+fn a_deleted_cart_leaves_at_most_forty_bytes_though_it_had_details() {
     let (mut cluster, [a, ..]) = priced_mug();
     for removal in removals() {
         edit(&mut cluster, a, removal);

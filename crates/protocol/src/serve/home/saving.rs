@@ -19,7 +19,7 @@ use crate::serve::{
     CopyNews, Delta, Done, Duty, Findings, Outcome, Reply, Request, Save, Standing, Store, Stored,
     Tag, ToReplica, Turn, Waiter, Wake,
 };
-use crate::timing::serve::{LATE_WORK, PROBE_PAUSE, STAND_INS_PATIENCE};
+use crate::timing::serve::{PROBE_PAUSE, STAND_INS_PATIENCE};
 use crate::timing::write::MICROS_PER_BYTE;
 use crate::{Map, Reads, Time, tally};
 
@@ -160,14 +160,6 @@ impl Saving {
             findings.outlines.get_or_insert_default().at_home = expiry::outline(&row);
         }
         let waited = waited.saturating_add(turn.peers.round_trip(entry) / 2);
-        // The entry turns to no other home before this one is late.
-        let age = waited.saturating_add(LATE_WORK);
-        if let Ok(copy) = &copy
-            && let dates = row.dates_at_home(copy, turn.time().time, age)
-            && !dates.is_empty()
-        {
-            delta.parcel.row = row.merge(&dates).encode().into();
-        }
         let write = Write {
             entry: Some((entry, tag)),
             waiter: Waiter {

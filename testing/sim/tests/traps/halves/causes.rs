@@ -22,7 +22,7 @@ fn edit_across_a_cut(cluster: &mut Cluster, cut_off: &[Host], w: u8, via: Host) 
 /// The larger cluster has yet to notice the cut.
 #[test]
 fn an_edit_with_an_updated_context_does_not_show_before_a_degraded_write_that_removed_nothing() {
-    for nodes_per_dc in [3, 10] {
+    for nodes_per_dc in [3, 25] {
         let (key, mut cluster) = (cart("k"), cluster_of(nodes_per_dc));
         let [a, b, _] = cluster.owners(&key).try_into().unwrap();
         let cut_off = &cluster.strangers(&key)[..2];

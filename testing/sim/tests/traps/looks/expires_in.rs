@@ -87,7 +87,7 @@ fn a_first_add_takes_the_deadline_of_another_that_races_with_it() {
     }
 }
 
-/// The retry's home is a stand-in, or an owner that has missed the first attempt.
+/// The owner beside the retry's entry is down, or has missed the first attempt.
 #[test]
 fn a_retry_whose_home_knows_nothing_of_it_moves_no_deadline() {
     for is_home_down in [true, false] {
@@ -99,7 +99,10 @@ fn a_retry_whose_home_knows_nothing_of_it_moves_no_deadline() {
             if let Some(later) = later {
                 given = (ask(&mut cluster, a, &lasting(add(b"pen"), later)).unwrap()).deadline;
             }
-            let mut via = c;
+            let [mut via, _] = neighbours(&cluster, c);
+            cluster.hold_if_any(move |item| {
+                item.to == c && item.may_bring_write() && !item.perhaps().saves_at_home()
+            });
             if is_home_down {
                 cluster.release();
                 cluster.run_for(seconds(1));
@@ -115,6 +118,18 @@ fn a_retry_whose_home_knows_nothing_of_it_moves_no_deadline() {
             assert_eq!(read(&mut cluster, b, "k").decoded.quantity(b"mug"), 1);
         }
     }
+}
+
+#[test]
+fn writes_that_all_find_a_hot_cart_empty_are_not_saved_one_by_one() {
+    let (mut cluster, [a, ..]) = nine(&cart("k"));
+    let writes = cluster.count(move |item| item.from == a && item.carries_write());
+    for _ in 0..200 {
+        cluster.begin_unrecorded(a, Request::Write(lasting(add(b"mug"), DAY)));
+    }
+    cluster.run_for(seconds(2));
+    assert_eq!(shown(&mut cluster, a, "k"), "200 mug");
+    assert!(writes.get() < 100, "{} were sent", writes.get());
 }
 
 #[test]
