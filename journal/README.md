@@ -21,6 +21,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Uncompared copies](uncompared-copies.md): a degraded read leaves out a copy that may hide a retry, and its context has the receipts of removed writes.
 - [Taking one off](lowering.md): a lowering takes units that it saw, where it used to be a `set` that hid adds and outlived a checkout.
 - [A line keeps its own price](prices.md): sets that came with text show together, and a line that survives a removal keeps its details.
+- [Details take turns](details-take-turns.md): a removal is put in order with its data center's adds, where dates used to guess and could bring back an old price.
 - [Tickets carry their views](views.md): a decrement is exact until it is older than 32 others, and no removal undoes it.
 - [Expiry](expiry.md): no clock is believed alone, and an expiry is an ordinary write.
 - [Stamps](stamps.md): each line says when it was made and which cart it joined, so expiry needs one row and the time.
@@ -30,6 +31,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Traces of removals](traces-of-removals.md): they would keep some deadlines through a split, at 44 bytes for an expired key.
 - [A renewal waits for a second owner](seconding-renewals.md): one that made no read is turned back if its cart has expired there.
 - [Missed deadlines](missed-deadlines.md): a checkout drops a renewal that it could not see, so that takes no later add.
+- [`expires_in` as one write](expires-in-as-one-write.md): the receipt covers the deadline, so a retry need not guess whether it was given.
+- [Expected causes](expected-causes.md): an edit with a degraded context has rows await all that it saw, until the horizon.
 - [Old actors](shedding.md): forgetting old tombstones can lose or revive a write, so rows keep them.
 - [Spent dots](spent-dots.md): contexts leave out what has ended on every owner's disk.
 - [Keyed hashes](keyed-hashes.md): a chosen item name could hide a write from repair, so clients' bytes are hashed with SipHash under a secret key.
@@ -201,12 +204,12 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 ### Saved data is lost, or a node is stuck
 
 - [A retry with `expires_in` through a lagging owner made later adds expire](bug-retry-through-a-lagging-owner-expires-adds.md) (fixed): only its home was asked whether it was a retry.
-- [A unit that a removal could not see loses its line's details](bug-unseen-unit-loses-its-details.md) (fixed): the removal's date tells it from a new line. [So did an add just ahead of one](bug-add-beside-a-removal-loses-its-details.md) (fixed).
+- [A unit that a removal could not see loses its line's details](bug-unseen-unit-loses-its-details.md) (superseded): the removal's date tells it from a new line. [So did an add just ahead of one](bug-add-beside-a-removal-loses-its-details.md) (fixed).
 - [A retried checkout left a line in no order and no cart](bug-retried-checkout-loses-a-line.md) (fixed): what only some attempts took is put back.
 - [Tidying a guest's cart took the shopper's line](bug-tidying-takes-a-line.md) (fixed): a removal saved its time, and now nothing is taken back.
 - [Clearing a guest took a nameless item from the shopper](bug-clear-takes-a-nameless-line.md) (fixed): the empty name was taken for an object's.
 - [A grown cluster confirmed a write on one disk](bug-grown-cluster-saves-on-one-disk.md) (fixed where nodes can write beside the cluster file).
-- [`RENAME` splits an add from its `expires_in`](bug-rename-splits-expires-in.md) (open).
+- [`RENAME` splits an add from its `expires_in`](bug-rename-splits-expires-in.md) (fixed).
 - [A retry with `expires_in` gave its lifetime to the shopper's next cart](bug-retry-renews-the-next-cart.md) (fixed): it now gives only what its first attempt may owe.
 - [A machine started nodes of the old cluster beside a restore](bug-machine-passes-over-a-restore.md) (fixed): it now refuses, and new nodes that their seeds reject take no writes.
 - [An export lacked a value that was renamed onto another key](bug-export-misses-a-rename.md) (fixed): its second pass now takes changed values too.
@@ -301,7 +304,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Reads pass over holders whose disks have failed](bug-reads-pass-over-failed-holders.md) (open).
 - [Two leaves at once can leave fewer than W members](bug-two-leaves-go-below-w.md) (open).
 - [A retry left its cart a short deadline that had never seen it](bug-retry-leaves-a-short-deadline.md) (fixed).
-- [A retry can shorten a renewal that a checkout has voided](bug-retry-shortens-a-void-renewal.md) (open).
+- [A retry can shorten a renewal that a checkout has voided](bug-retry-shortens-a-void-renewal.md) (fixed).
 - [An add can expire with a deadline that a checkout beyond a cut should have dropped](bug-add-expires-after-a-checkout-beyond-a-cut.md) (fixed): it lent its time to another.
 - [A closed client's `EXPIRE` can take a later add](bug-closed-expire-takes-a-later-add.md) (fixed): the node looks for the close again as the write's dots come.
 - [An add that overflowed showed until it was taken back](bug-overflow-shows.md) (fixed): its home holds it back, or else it stays and answers nil.
@@ -412,7 +415,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A degraded write was answered before its mark had arrived](bug-answered-before-its-mark.md) (fixed): its replicas relay the mark, and it waits for that.
 - [A read misses a holder that reaches no owner](bug-holder-reaches-no-owner.md) (fixed): a relay for marks helped, and holders that tell every member ended it.
 - [A degraded read showed half of a request](bug-degraded-read-shows-half.md) (fixed): a later edit's context brought the removal without the add.
-- [An edit shows before the request that it built on](bug-edit-shows-before-its-cause.md) (fixed for removals): a read knows that it lacks one, and says so.
+- [An edit shows before the request that it built on](bug-edit-shows-before-its-cause.md) (fixed): a read knows that it lacks one, and says so.
 - [`HINCRBY` answered with the previous owners' quantity](bug-previous-owners-give-a-quantity.md) (fixed): only owners report, and while all are new the add reads its line.
 - [`HINCRBY` answered with one owner's quantity](bug-one-owners-quantity.md) (fixed, unless every copy of the earlier add is out of reach): it answers nil if an owner that is catching up has more.
 - [A `DEL` left what an owner that was catching up held](bug-removal-passes-over-an-owner.md) (fixed): the read before it now takes such copies in.

@@ -1,6 +1,6 @@
 # An add just ahead of a removal loses its line's details
 
-*2027-01-09. Status: fixed. Found by independent testing by a model, of the clients.*
+*2027-01-09. Status: superseded by [turns](details-take-turns.md). Found by independent testing by a model, of the clients.*
 
 **How it showed.** With no fault, a `HINCRBY` came within 25 ms after an HTTP `remove` was sent. It answered 2, as if first, but its unit had no details, as if second: 72 of 100.
 

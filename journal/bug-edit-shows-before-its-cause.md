@@ -1,6 +1,6 @@
 # An edit shows before the request that it built on
 
-*2027-01-05. Status: fixed on 2027-01-09 for a request that removed a line, as "Saying so" explains. A model's review had refuted its listing among what no store can do.*
+*2027-01-05. Status: fixed on 2027-01-09 for a request that removed a line, as "Saying so" explains, and then [for any request](expected-causes.md). A model's review had refuted its listing among what no store can do.*
 
 ## How it showed
 

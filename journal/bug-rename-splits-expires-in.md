@@ -1,6 +1,6 @@
 # `RENAME` splits an add from its `expires_in`
 
-*2027-01-09. Status: open.*
+*2027-01-09. Status: fixed since, by [saving both as one write](expires-in-as-one-write.md).*
 
 **Found by** independent testing by a model, of clients.
 

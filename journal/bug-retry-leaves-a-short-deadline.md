@@ -1,6 +1,6 @@
 # A retry left its cart a short deadline that had never seen it
 
-*2027-01-09. Status: fixed.*
+*2027-01-09. Status: fixed, and at level 13 superseded by [saving both as one write](expires-in-as-one-write.md).*
 
 **Found by** independent testing by a model, of fixes to expiry.
 

@@ -1,6 +1,6 @@
 # A retry with `expires_in` made later adds expire
 
-*2027-01-09. Status: fixed.*
+*2027-01-09. Status: fixed, and at level 13 superseded by [saving both as one write](expires-in-as-one-write.md).*
 
 **Found by** independent testing by a model, of carts.
 

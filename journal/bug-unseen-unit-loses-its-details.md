@@ -1,6 +1,6 @@
 # A unit that a removal could not see loses its line's details
 
-*2027-01-09. Status: fixed. Found by a model's reading of the manual.*
+*2027-01-09. Status: superseded by [turns](details-take-turns.md). Found by a model's reading of the manual.*
 
 ## How it showed
 

@@ -6,6 +6,8 @@ Each was found by independent testing or review by a model, and each test is exp
 
 ## A reused key with another lifetime
 
+*Fixed since, by [saving both as one write](expires-in-as-one-write.md).*
+
 `an_idempotency_key_that_is_reused_with_another_lifetime_is_refused` gets 200. A key's fingerprint covers the changes and the context, but not `expires_in`.
 
 Attempts are twins only if their fingerprints are equal. With the lifetime in it, a right retry that straddles the upgrade would be refused, or count twice if it met no record. Trying the old fingerprint after a refusal cures only the first.
