@@ -102,10 +102,6 @@ class Shop:
     def items(self, key):
         return {f: sum(writes.values()) for f, writes in self.lines[key].items()}
 
-    def compares_lines(self, op):
-        word, key, *args = op["does"]
-        return word == "merge" and args[1].keys() - {"items"} and self.lines[key].keys() & self.lines[args[0]].keys()
-
     def pass_time(self, op, slack):
         """False if a deadline falls within the op."""
         for key, deadline in self.deadlines.items():

@@ -9,7 +9,6 @@ from judge import MATTERS_OF_TIME, Judge
 KNOWN = {
     "units that were taken twice have two ids, after a retried add": "Two checkouts can get one line under two ids",
     "units that were taken twice have two ids, beside units that only one take got": "Two checkouts can get one line under two ids",
-    "a take puts back what another request has removed": "A retried checkout can put back a removed line",
 }
 
 
