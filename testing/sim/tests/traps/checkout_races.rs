@@ -58,7 +58,7 @@ impl Shop {
     fn check_out(&mut self, host: Host, checkout: &Checkout) -> Found {
         let random = self.cluster.now().as_micros() << 24;
         let cluster = &RefCell::new(&mut self.cluster);
-        let door = Door { cluster, host };
+        let door = Door::new(cluster, host);
         let taken = Errand::new(checkout.run(&door, random)).finish();
         taken.expect("the checkout failed").found
     }
@@ -66,7 +66,7 @@ impl Shop {
     /// Lets a merge make so many requests, and no more.
     fn stop(&mut self, merge: &Merge, steps: usize) {
         let (cluster, host) = (&RefCell::new(&mut self.cluster), self.hosts[0]);
-        Errand::new(merge.run(&Door { cluster, host }, self.races << 40)).advance(steps);
+        Errand::new(merge.run(&Door::new(cluster, host), self.races << 40)).advance(steps);
     }
 }
 
@@ -118,6 +118,10 @@ fn schedules(most: [usize; 3]) -> Vec<[usize; 3]> {
 
 #[test]
 fn a_checkout_gets_no_line_that_a_merge_is_moving() {
+    [false, true].into_iter().for_each(race_with_a_merge);
+}
+
+fn race_with_a_merge(is_behind: bool) {
     let (mut shop, mut sales) = (Shop::open(), [0; 2]);
     let by_checkout = schedules([CHECKOUT_STEPS, STEPS, CHECKOUT_STEPS]).into_iter();
     let by_merge = schedules([STEPS, CHECKOUT_STEPS, STEPS]).into_iter();
@@ -127,7 +131,8 @@ fn a_checkout_gets_no_line_that_a_merge_is_moving() {
         let keys = shop.carts();
         let (order, login) = (checkout(&keys[0], 7), merge(&keys, Terms::default()));
         let cluster = &RefCell::new(&mut shop.cluster);
-        let [a, b, _] = shop.hosts.map(|host| Door { cluster, host });
+        let [a, mut b, _] = shop.hosts.map(|host| Door::new(cluster, host));
+        b.is_behind = is_behind;
         let taking = Errand::new(order.run(&b, shop.races << 40));
         let merging = Errand::new(login.run(&a, shop.races << 24));
         let (Taken { found, .. }, merged) = match is_first {
@@ -161,6 +166,10 @@ fn a_checkout_gets_no_line_that_a_merge_is_moving() {
 
 #[test]
 fn of_two_checkouts_in_two_data_centers_one_gets_each_line() {
+    [false, true].into_iter().for_each(race_two_checkouts);
+}
+
+fn race_two_checkouts(is_behind: bool) {
     let mut shop = Shop::open();
     for schedule in schedules([CHECKOUT_STEPS; 3]) {
         for (numbers, w) in [([1, 2], None), ([2, 1], None), ([1, 2], Some(1))] {
@@ -170,7 +179,8 @@ fn of_two_checkouts_in_two_data_centers_one_gets_each_line() {
                 ..checkout(&key, it)
             });
             let cluster = &RefCell::new(&mut shop.cluster);
-            let [a, b, _] = shop.hosts.map(|host| Door { cluster, host });
+            let [mut a, mut b, _] = shop.hosts.map(|host| Door::new(cluster, host));
+            (a.is_behind, b.is_behind) = (is_behind, is_behind);
             let one = Errand::new(orders[0].run(&a, shop.races << 40));
             let other = Errand::new(orders[1].run(&b, shop.races << 24));
             let (one, other) = race(one, other, schedule);
@@ -208,7 +218,8 @@ fn a_checkout_that_cedes_a_line_keeps_the_others() {
         ),
     );
     let cluster = &RefCell::new(&mut shop.cluster);
-    let [a, b, _] = shop.hosts.map(|host| Door { cluster, host });
+    let [a, mut b, _] = shop.hosts.map(|host| Door::new(cluster, host));
+    b.is_behind = true;
     let taking = Errand::new(order.run(&b, 1 << 40));
     let (taken, _) = race(
         taking,
@@ -292,7 +303,8 @@ fn the_retry_of_a_checkout_that_has_a_rival_says_that_it_is_degraded() {
         let (order, rival) = (checkout(&keys[0], 7), checkout(&keys[0], 8));
         {
             let cluster = &RefCell::new(&mut shop.cluster);
-            let [a, b, _] = shop.hosts.map(|host| Door { cluster, host });
+            let [mut a, b, _] = shop.hosts.map(|host| Door::new(cluster, host));
+            a.is_behind = true;
             let mut first = Errand::new(order.run(&a, 1 << 40));
             first.advance(1);
             if is_merge {
@@ -306,11 +318,13 @@ fn the_retry_of_a_checkout_that_has_a_rival_says_that_it_is_degraded() {
                 let taken = Errand::new(rival.run(&b, 2 << 40)).finish();
                 assert_eq!(sold(&taken.unwrap().found), 4);
             }
-            // It is overtaken at most once.
             first.advance(1);
         }
         let retry = shop.check_out(shop.hosts[2], &order);
-        assert!(retry.degraded || sold(&retry) == 0, "{is_merge}");
+        assert!(
+            retry.degraded && retry.decoded.quantity(b"mug") == 4,
+            "{is_merge}"
+        );
     }
 }
 
@@ -329,7 +343,7 @@ fn a_checkout_with_w_1_is_on_a_majority_before_it_answers() {
         .hold(move |item| item.from == a && item.carries_write());
     let first = {
         let cluster = &RefCell::new(&mut shop.cluster);
-        let door = Door { cluster, host: a };
+        let door = Door::new(cluster, a);
         Errand::new(order.run(&door, 1 << 40)).finish()
     };
     assert!(first.is_none_or(|it| it.found.degraded));
@@ -345,7 +359,8 @@ fn a_checkout_that_is_stored_after_a_merge_takes_nothing_from_the_shopper() {
     let order = checkout(&keys[0], 7);
     {
         let cluster = &RefCell::new(&mut shop.cluster);
-        let [a, b, _] = shop.hosts.map(|host| Door { cluster, host });
+        let [a, mut b, _] = shop.hosts.map(|host| Door::new(cluster, host));
+        b.is_behind = true;
         let mut taking = Errand::new(order.run(&b, 1 << 40));
         taking.advance(1);
         run(
@@ -358,4 +373,27 @@ fn a_checkout_that_is_stored_after_a_merge_takes_nothing_from_the_shopper() {
     }
     shop.cluster.run_for(seconds(400));
     assert_eq!(keys.map(|it| shop.shown(&it)), ["", "4 mug"]);
+}
+
+/// The clear ends the merge's claim, and the checkout reads back before that merge has written anything more.
+#[test]
+fn a_checkout_beside_a_merge_and_a_clear_says_that_it_is_degraded() {
+    let mut shop = Shop::open();
+    let keys = shop.carts();
+    let (order, login) = (checkout(&keys[0], 7), merge(&keys, Terms::default()));
+    let cluster = &RefCell::new(&mut shop.cluster);
+    let [a, mut b, _] = shop.hosts.map(|host| Door::new(cluster, host));
+    b.is_behind = true;
+    let mut taking = Errand::new(order.run(&b, 1 << 40));
+    taking.advance(1);
+    Errand::new(login.run(&a, 2 << 40)).advance(STEPS - 1);
+    let seen = read(&mut cluster.borrow_mut(), b.host, &keys[0]);
+    save(
+        &mut cluster.borrow_mut(),
+        b.host,
+        cart(&keys[0]),
+        Some(&seen),
+        Change::Clear,
+    );
+    assert!(taking.finish().unwrap().found.degraded);
 }

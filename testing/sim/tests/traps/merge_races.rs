@@ -42,8 +42,21 @@ impl From<Refusal> for Refused {
 
 /// It stops before each request, so that a story can choose what comes between them.
 pub struct Door<'a, 'b> {
-    pub cluster: &'a RefCell<&'b mut Cluster>,
+    cluster: &'a RefCell<&'b mut Cluster>,
     pub host: Host,
+    /// No write of its own is overtaken, as if those of other data centers had yet to reach its home.
+    pub is_behind: bool,
+}
+
+impl<'a, 'b> Door<'a, 'b> {
+    pub fn new(cluster: &'a RefCell<&'b mut Cluster>, host: Host) -> Self {
+        let is_behind = false;
+        Self {
+            cluster,
+            host,
+            is_behind,
+        }
+    }
 }
 
 /// A merge or a checkout that goes through such a door.
@@ -100,7 +113,10 @@ impl merge::Door for Door<'_, '_> {
         Timestamp(self.cluster.borrow().wall_clock(self.host).as_millis() as u64)
     }
 
-    async fn call(&self, request: Request) -> Option<Reply> {
+    async fn call(&self, mut request: Request) -> Option<Reply> {
+        if let Request::Write(write) = &mut request {
+            write.turn.take_if(|_| self.is_behind);
+        }
         let mut stop = Some(Poll::Pending);
         poll_fn(|_| stop.take().unwrap_or(Poll::Ready(()))).await;
         let mut cluster = self.cluster.borrow_mut();
@@ -186,7 +202,7 @@ pub fn run_beside(
 ) -> Option<Merged> {
     let random = cluster.now().as_micros() << 24;
     let cluster = &RefCell::new(cluster);
-    let door = Door { cluster, host };
+    let door = Door::new(cluster, host);
     let mut errand = Errand::new(merge.run(&door, random));
     errand.advance(step);
     rival(&mut cluster.borrow_mut());
@@ -485,7 +501,7 @@ fn a_merge_moves_all_that_its_turn_finds_although_the_guest_never_rests() {
     let (mut cluster, [a, ..]) = guest_with_mugs(Level::NEWEST);
     let ([editor, _], merge) = (neighbours(&cluster, a), login(Terms::default()));
     let cluster = &RefCell::new(&mut cluster);
-    let door = Door { cluster, host: a };
+    let door = Door::new(cluster, a);
     let (mut errand, mut most) = (Errand::new(merge.run(&door, 7 << 40)), 0);
     while errand.outcome.is_none() {
         {

@@ -70,7 +70,7 @@ fn check_out(cluster: &mut Cluster, host: Host, order: u8) -> Found {
     };
     let random = cluster.now().as_micros() << 24;
     let cluster = &RefCell::new(cluster);
-    let door = Door { cluster, host };
+    let door = Door::new(cluster, host);
     let taken = Errand::new(checkout.run(&door, random)).finish();
     taken.expect("the checkout failed").found
 }

@@ -426,6 +426,9 @@ fn a_line_that_is_moved_away_and_back_outlives_the_deadline_of_the_cart_that_it_
     (0..3).for_each(|_| add_one(&mut cluster, a, "ada", "hat"));
     give_lifetime(&mut cluster, a, "ada", 12);
     move_all(&mut cluster, a, "ada", "later");
+    cluster.run_for(seconds(1));
+    let emptied = cluster.row_on_disk(a, &cart("ada"));
+    assert!(!emptied.has_line(cartwheel_protocol::DEADLINE));
     add_one(&mut cluster, a, "ada", "pen");
     move_all(&mut cluster, a, "later", "ada");
     cluster.run_for(seconds(13));
