@@ -3,6 +3,9 @@
 //! Credit accrues at a rate that follows the foreground: it is cut when replies run late or the node has
 //! no time to spare, and grows while it is all being used, between a floor and a ceiling. It is counted in bytes taken in. Work that moves few
 //! bytes is charged as the bytes that would take as long, or it would have no pace at all.
+//!
+//! A pull must also read all that its source logs meanwhile, and no fixed floor keeps up with every rate of writes. So writes
+//! **earn** credit of their own, which pays only for that.
 
 use std::time::Duration;
 
@@ -27,6 +30,10 @@ pub(crate) mod cost {
     }
 }
 
+/// What a byte earns that is added to a peer's log. That pays for reading it nearly three times.
+const EARNED_PER_BYTE: u64 = 2;
+/// Enough for a few pages. Reading them takes milliseconds.
+const MOST_EARNED: u64 = 256 << 10;
 const STARTING_RATE: f64 = (4 << 20) as f64;
 /// Credit is kept for this many seconds, which bounds a burst.
 const BURST: f64 = 0.025;
@@ -42,6 +49,7 @@ pub(crate) struct Pacer {
     rate: f64,
     /// It may go negative: a load's size is not always known before it comes.
     credit: f64,
+    earned: u64,
     arrears: Arrears,
     refilled: Time,
     samples: u32,
@@ -57,6 +65,7 @@ impl Pacer {
             pacing,
             rate: STARTING_RATE,
             credit: 0.0,
+            earned: 0,
             arrears: Arrears::default(),
             refilled: now,
             samples: 0,
@@ -157,6 +166,19 @@ impl Pacer {
         if self.pacing.enabled {
             self.credit -= self.arrears.incur(bytes);
         }
+    }
+
+    /// The logs that this node pulls have grown by about so many bytes.
+    pub fn earn(&mut self, logged: u64) {
+        self.earned = (self.earned + logged.min(MOST_EARNED) * EARNED_PER_BYTE).min(MOST_EARNED);
+    }
+
+    /// For comparing so many keys of a peer's log.
+    pub fn spend_on_log(&mut self, keys: usize) {
+        let price = cost::SCANNED as u64 * keys as u64;
+        let paid = self.earned.min(price);
+        self.earned -= paid;
+        self.spend((price - paid) as i64);
     }
 
     /// Negative to give back what was set aside and not used.

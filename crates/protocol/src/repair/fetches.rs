@@ -78,6 +78,8 @@ pub(super) struct Fetches {
     /// How many rows the last reply had room for, if not for all.
     fitting: Option<usize>,
     pub load: Load,
+    /// Those that the source has dealt with.
+    pub answered: Vec<RowId>,
     hold: Hold,
 }
 
@@ -92,6 +94,7 @@ impl Fetches {
             requests: Vec::new(),
             fitting: None,
             load: Load::default(),
+            answered: Vec::new(),
             hold: Hold::new(Urgency::Background),
         }
     }
@@ -219,7 +222,11 @@ impl Fetches {
         }
         (rows.put_off).retain(|row| request.rows.iter().any(|it| it.row == *row));
 
-        let left = request.rows.get_mut(rows.done..).ok_or(Unsound)?;
+        let (done, left) = request
+            .rows
+            .split_at_mut_checked(rows.done)
+            .ok_or(Unsound)?;
+        self.answered.extend(done.iter().map(|it| it.row));
         self.fitting = (!left.is_empty()).then_some(rows.done);
         if let Some(next) = left.first_mut() {
             next.from = rows.rest;

@@ -17,11 +17,12 @@
 //! Owners pull from each other, and from any node that has hints or has lost a partition. Such a node lets go of a row once every
 //! keeper has released it.
 //!
-//! `source`, `keepers`, `answers` and `release` are one end, and `puller`, `round` and `fetches` the other.
+//! `source`, `keepers`, `answers` and `release` are one end, and `puller`, `round`, `goal` and `fetches` the other.
 
 mod answers;
 mod fetches;
 mod forerunners;
+mod goal;
 mod items;
 mod keepers;
 mod line;
@@ -139,6 +140,8 @@ pub(crate) struct Repair {
     /// For the rows of overgrown leaves.
     growth: Option<Hold>,
     is_busy: bool,
+    /// Where this node's own log ended at the last beat.
+    logged: Option<u64>,
 }
 
 /// All that ends with a session.
@@ -304,6 +307,7 @@ impl Repair {
         self.source.follow_disk(turn);
         if is_beat {
             self.source.beat(turn);
+            self.follow_writes(turn);
         }
         for id in self.source.due(turn) {
             let peer = (self.peers.entry(id)).or_insert_with(|| Peer::new(id, turn.now));
@@ -332,6 +336,15 @@ impl Repair {
         self.follow_forerunners(turn);
         self.source.release(turn);
         self.is_busy |= self.source.is_releasing() || !self.walks.is_idle();
+    }
+
+    /// Each other owner's log grows about as this node's does.
+    fn follow_writes(&mut self, turn: &mut Turn) {
+        let head = turn.store.head().map(|it| it.place);
+        if let Some((before, head)) = std::mem::replace(&mut self.logged, head).zip(head) {
+            let others = turn.view.replicas().saturating_sub(1) as u64;
+            turn.pacer.earn(head.saturating_sub(before) * others);
+        }
     }
 
     /// Before any other use of the credit, since rows that have just come are still in memory.

@@ -1,4 +1,4 @@
-//! One pull, up to the head of the source's log.
+//! One pull, up to the head of the source's log, or to its [goal](super::goal).
 //!
 //! It reads the log a page at a time, fetches the rows that differ, and moves its cursors past the page. Hints for which it has no
 //! cursor are then listed, and fetched in the same way.
@@ -9,12 +9,12 @@ use cartwheel_disk::Urgency;
 use cartwheel_ring::Partition;
 
 use super::fetches::{Claims, Fetches, Wanted};
+use super::goal::Goal;
 use super::items::{List, News, Notice, Pull, Release, RepairItem, Standing};
 use super::line::Line;
 use super::{Order, Turn};
 use crate::Time;
 use crate::message::Id;
-use crate::pacing::pacer::cost;
 use crate::readiness::Readiness;
 use crate::steps::Steps;
 use crate::store::{Commit, Hold, LargeRows, RowId, StoreUnavailable, by_commit};
@@ -44,12 +44,17 @@ pub(super) struct Round {
     since: u64,
     /// The last page was not the end.
     is_behind: bool,
+    goal: Option<Goal>,
     stage: Stage,
 }
 
 enum Stage {
     Ready,
-    Asked { id: Id, set_aside: i64 },
+    Asked {
+        id: Id,
+        set_aside: i64,
+        is_for_goal: bool,
+    },
     Paging(Box<Page>),
 }
 
@@ -117,6 +122,7 @@ impl Round {
             listed: None,
             since: turn.store.filling_batch(),
             is_behind: false,
+            goal: None,
             stage: Stage::Ready,
         }
     }
@@ -178,7 +184,8 @@ impl Round {
 
     fn ask(&mut self, turn: &mut Turn, line: &mut Line) {
         let most_bytes = line.largest_load(turn);
-        let set_aside = if self.is_behind {
+        let is_for_goal = self.is_behind && self.goal.is_none() && !self.by_log.is_empty();
+        let set_aside = if self.is_behind && !is_for_goal {
             most_bytes
         } else {
             LIKELY_PAGE_BYTES
@@ -193,7 +200,9 @@ impl Round {
         } else {
             let cursor = |it: &Partition| Some((*it, turn.store.cursor(line.peer, *it)?));
             let mut cursors = Vec::from_iter(self.commit.map(|it| (it, Steps::default())));
-            cursors.extend(by_commit(self.by_log.iter().filter_map(cursor)));
+            if !is_for_goal {
+                cursors.extend(by_commit(self.by_log.iter().filter_map(cursor)));
+            }
             let pull = Pull {
                 cursors,
                 is_ditto: false,
@@ -202,11 +211,18 @@ impl Round {
             line.ask(turn, set_aside, |id| RepairItem::Pull(id, pull))
         };
         if let Some(id) = asked {
-            self.stage = Stage::Asked { id, set_aside };
+            self.stage = Stage::Asked {
+                id,
+                set_aside,
+                is_for_goal,
+            };
         }
     }
 
     fn pass_log(&mut self, turn: &mut Turn, line: &Line, page: &Page) {
+        if let Some(goal) = &mut self.goal {
+            goal.note_fetched(&page.fetches.answered);
+        }
         self.by_log.retain(|&partition| {
             let cursor = turn.store.cursor(line.peer, partition);
             let Some((cursor, through)) = cursor
@@ -238,15 +254,27 @@ impl Round {
     }
 
     pub fn take_news(&mut self, turn: &mut Turn, line: &Line, answered: Id, news: News) {
-        match self.stage {
-            Stage::Asked { id, set_aside } if id == answered => line.refund(turn, set_aside),
+        let (set_aside, is_for_goal) = match self.stage {
+            Stage::Asked {
+                id,
+                set_aside,
+                is_for_goal,
+            } if id == answered => (set_aside, is_for_goal),
             _ => return,
-        }
+        };
+        line.refund(turn, set_aside);
         let lacks_commit = (news.unknown.iter()).any(|(it, _)| Some(*it) == self.commit);
         if lacks_commit || self.run.is_some_and(|run| run != news.run) {
             self.give_up();
         }
+        if is_for_goal {
+            (self.goal, self.stage) = (Some(Goal::of(&news)), Stage::Ready);
+            return;
+        }
         self.is_behind = !news.is_last;
+        let goal = self.goal.as_ref().filter(|_| !self.by_log.is_empty());
+        let is_last = news.is_last || goal.is_some_and(|it| it.is_reached_by(&news));
+        let goal = goal.filter(|it| it.is_beyond(&news));
         let mut unknown = BTreeSet::new();
         for (commit, steps) in &news.unknown {
             for partition in steps.partitions() {
@@ -272,11 +300,12 @@ impl Round {
         turn.counters.keys_pulled += uncompared.len() as u64;
         // The last page's rows are in memory, and keeping up with the writes is no work that could be left for later.
         if !news.is_last {
-            turn.pacer.spend(cost::SCANNED * uncompared.len() as i64);
+            turn.pacer.spend_on_log(uncompared.len());
         }
+        uncompared.retain(|it| !goal.is_some_and(|goal| goal.has_fetched(it.row)));
         self.stage = Stage::Paging(Box::new(Page {
             through: news.through,
-            is_last: news.is_last,
+            is_last,
             rest: news.rest,
             unknown,
             uncompared,

@@ -1,5 +1,7 @@
 //! Owners pull what they have missed by each other's logs, and learn what is on every disk.
 
+mod backlogs;
+
 use cartwheel_checker::Write;
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};

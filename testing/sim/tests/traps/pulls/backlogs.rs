@@ -1,0 +1,96 @@
+//! Pulls that are many pages behind, at the lowest pace, while the writes go on.
+
+use std::time::Duration;
+
+use cartwheel_protocol::Pacing;
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Shape, add, cart, millis, seconds};
+
+const AWAY: usize = 2;
+
+fn at_a_pace_of(bytes_per_second: u64) -> Cluster {
+    let pacing = Pacing {
+        floor_bytes_per_second: bytes_per_second,
+        ceiling_bytes_per_second: bytes_per_second,
+        ..Pacing::default()
+    };
+    let shape = Shape {
+        nodes_per_dc: 1,
+        partitions: 16,
+        pacing,
+        repair_interval: seconds(3600),
+        watches_disks: false,
+        audit: false,
+        ..Shape::default()
+    };
+    Cluster::settled(shape, 0)
+}
+
+fn new_carts() -> impl Iterator<Item = Key> {
+    (0..).map(|it: usize| cart(&it.to_string()))
+}
+
+/// Adds to a thousand carts a second, through so many hosts in turn.
+fn shop(cluster: &mut Cluster, hosts: usize, time: Duration, keys: &mut impl Iterator<Item = Key>) {
+    for (number, key) in keys.take(time.as_millis() as usize).enumerate() {
+        cluster.begin(number % hosts, &key, add("mug", 1));
+        cluster.run_for(millis(1));
+    }
+}
+
+/// Shops until what the first host has now is known to be everywhere. Says how many seconds that took, if under a minute.
+fn seconds_to_agree(
+    cluster: &mut Cluster,
+    hosts: usize,
+    keys: &mut impl Iterator<Item = Key>,
+) -> Option<usize> {
+    let batch = (1..).find(|it| !cluster.node(0).unwrap().is_synced(*it));
+    (1..60).find(|_| {
+        shop(cluster, hosts, seconds(1), keys);
+        let node = cluster.node(0).unwrap();
+        (node.layout().all_partitions()).all(|it| node.everywhere_through(it) >= batch)
+    })
+}
+
+/// Reading two logs as they grow would take 32 KB a second.
+#[test]
+fn a_rejoin_ends_although_the_floor_is_too_low_for_the_rate_of_writes() {
+    let (mut cluster, mut keys) = (at_a_pace_of(24 << 10), new_carts());
+    cluster.isolate(&[AWAY]);
+    shop(&mut cluster, 2, seconds(6), &mut keys);
+    cluster.mend_all();
+    let took = [(); 3].map(|()| seconds_to_agree(&mut cluster, 3, &mut keys));
+    assert!(
+        matches!(took, [Some(..=35), Some(..=10), Some(..=3)]),
+        "{took:?}"
+    );
+}
+
+/// The owner that was away gets its rows only by pulls, which fetch half as many as are written.
+#[test]
+fn a_pull_ends_although_it_never_reaches_the_head_of_the_log() {
+    let (mut cluster, mut keys) = (at_a_pace_of(48 << 10), new_carts());
+    cluster.isolate(&[AWAY]);
+    cluster.hold(|item| item.to == AWAY && item.carries_write());
+    shop(&mut cluster, 2, seconds(6), &mut keys);
+    cluster.mend_all();
+    assert!(seconds_to_agree(&mut cluster, 2, &mut keys).is_some());
+}
+
+/// The pull has three pages. The last goes beyond its goal, and lists a row of the second again.
+#[test]
+fn a_row_that_changes_after_it_was_fetched_is_fetched_again() {
+    let (mut cluster, key) = (at_a_pace_of(256 << 10), cart("3500"));
+    cluster.cut(&[AWAY], &[1]);
+    let cuts = cluster.isolate(&[AWAY]);
+    cluster.hold_if_any(|item| item.to == AWAY && item.carries_write());
+    shop(&mut cluster, 1, seconds(6), &mut new_carts());
+    cuts.into_iter().for_each(|cut| cluster.mend(cut));
+    while cluster.row_on_disk(AWAY, &key).is_empty() {
+        cluster.run_for(millis(20));
+    }
+    cluster.save(0, &key, add("pen", 1));
+    assert!(cluster.row_on_disk(AWAY, &cart("5999")).is_empty());
+    cluster.run_for(seconds(10));
+    assert!(cluster.row_on_disk(AWAY, &key).has_line(b"pen"));
+}
