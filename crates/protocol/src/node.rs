@@ -344,7 +344,12 @@ impl Node {
 
     /// How many requests wait for the credit of peers that are answering. Only overload makes those many.
     pub fn awaiting_credit(&self) -> usize {
-        self.local.peers.awaiting_credit()
+        self.local.peers.backlog().counted
+    }
+
+    /// How many more wait for one slow peer. Those are to keep no others out.
+    pub fn awaiting_one_peer(&self) -> usize {
+        self.local.peers.backlog().left_out
     }
 
     /// Whether every member has said what it holds, or is silent. Reads wait until then, after a start or a pause.

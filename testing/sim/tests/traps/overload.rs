@@ -1,12 +1,15 @@
-//! Every node is short of processor time, and no node or link fails.
+//! Nodes are short of processor time, and no node or link fails.
 
 mod starvation;
+
+use std::time::Duration;
 
 use cartwheel_checker::{Read, Request};
 use cartwheel_protocol::Reads;
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Cpu, Shape, add, cart, millis, seconds};
 
+use crate::holders::plainly;
 use crate::known_issues::add_once;
 
 #[test]
@@ -96,4 +99,39 @@ fn every_node_finds_the_writes_that_swamped_owners_still_lack() {
             assert_eq!(cluster.shows(host, key), "1 mug");
         }
     }
+}
+
+/// The server lets no request in while the first count is 512 or more, not even one that needs nothing of the slow peer. The second has a limit too.
+#[test]
+fn one_slow_peer_does_not_close_a_nodes_door() {
+    let [control, (waiting, under_way)] = [millis(0), millis(20)].map(|per_kib| {
+        let shape = Shape {
+            nodes_per_dc: 1,
+            watches_disks: false,
+            audit: false,
+            ..Shape::default()
+        };
+        let (mut cluster, per_event) = (Cluster::settled(shape, 0), per_kib / 4);
+        cluster.starve(2, Cpu { per_kib, per_event });
+        let waiting_after = |number: usize| {
+            cluster.submit(0, &cart(&number.to_string()), Request::Read(plainly(3)));
+            cluster.run_for(Duration::from_micros(100));
+            cluster.node(0).unwrap().awaiting_credit()
+        };
+        let most = (0..15_000).map(waiting_after).max().unwrap();
+        let node = cluster.node(0).unwrap();
+        (
+            most,
+            node.status().requests_in_flight - node.awaiting_one_peer(),
+        )
+    });
+    assert!(control.0 < 512, "{control:?}");
+    assert!(
+        waiting < 512,
+        "one slow peer has closed the door: {waiting}"
+    );
+    assert!(
+        under_way < 1500,
+        "{under_way} of 15,000 reads fill the node"
+    );
 }

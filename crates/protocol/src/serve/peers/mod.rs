@@ -3,6 +3,7 @@
 //! The channel says whether a peer answers. This adds whether it does its work, and what its last [`State`] said. A node
 //! is its own peer too, and what it sends to itself stays in memory.
 
+mod blocked;
 mod debts;
 pub(super) mod following;
 mod holders;
@@ -17,6 +18,8 @@ use std::time::Duration;
 use cartwheel_channel::{Channel, Event, HANDFUL, SILENT, SMALL_ITEM_BYTES, Track, Verdict};
 use cartwheel_ring::NodeId;
 
+use self::blocked::Backlog;
+use self::blocked::Blocked;
 use self::debts::Debts;
 pub(crate) use self::debts::{Duty, Standing};
 use self::following::{Following, Follows};
@@ -143,8 +146,7 @@ struct Peer {
     /// When the packet that it last answered was sent.
     reached: Time,
     debts: Debts,
-    /// By track.
-    blocked: [BTreeSet<Waiter>; Track::ALL.len()],
+    blocked: Blocked,
     /// Whether any request waits to see that it answers.
     is_probed: bool,
     next_probe: Time,
@@ -477,7 +479,7 @@ impl Peers {
         let track = track_for(bytes + REQUEST_OVERHEAD);
         let has_credit = to == self.me || self.channel.credit(to, track) > 0;
         if !has_credit {
-            self.record(to).blocked[track as usize].insert(waiter);
+            self.record(to).blocked.insert(track, waiter);
             self.debtors.insert(to);
             return false;
         }
@@ -594,32 +596,23 @@ impl Peers {
 
     /// For a request that has ended.
     pub fn stop_waiting(&mut self, node: NodeId, waiter: Waiter) {
-        for blocked in self
-            .records
-            .get_mut(&node)
-            .into_iter()
-            .flat_map(|it| &mut it.blocked)
-        {
-            blocked.remove(&waiter);
+        if let Some(peer) = self.records.get_mut(&node) {
+            peer.blocked.remove(waiter);
         }
     }
 
-    /// How many requests wait for peers that are answering. A peer whose credit is used up owes replies. Many of those that wait for the
-    /// worst are left out, or one slow peer would close the door on the clients who need nothing of it.
-    pub fn awaiting_credit(&self) -> usize {
-        const LEFT_OUT: usize = 2048;
+    /// The requests that wait for peers which are answering. A peer whose credit is used up owes replies.
+    pub fn backlog(&self) -> Backlog {
         let debtors = self.debtors.iter().map(|it| &self.records[it]);
         let answering = debtors.filter(|it| self.now - it.answered < 2 * PROBE_PAUSE);
-        let waiting = answering.map(|it| it.blocked.iter().map(BTreeSet::len).sum::<usize>());
-        let (all, worst) = waiting.fold((0, 0), |(all, worst), it| (all + it, it.max(worst)));
-        all - worst.min(LEFT_OUT)
+        Backlog::of(answering.map(|it| &it.blocked))
     }
 
     pub fn next_unblocked(&mut self) -> Option<Waiter> {
         while let Some(&node) = self.unblocked.last() {
             for track in Track::ALL {
                 if self.channel.credit(node, track) > 0
-                    && let Some(waiter) = self.record(node).blocked[track as usize].pop_first()
+                    && let Some(waiter) = self.record(node).blocked.pop(track)
                 {
                     return Some(waiter);
                 }
@@ -716,7 +709,7 @@ impl Peers {
         match event {
             Event::Acknowledged => {
                 self.acknowledgers.push(node);
-                if !self.record(node).blocked.iter().all(BTreeSet::is_empty) {
+                if !self.record(node).blocked.is_empty() {
                     self.unblocked.push(node);
                 }
             }
@@ -885,7 +878,7 @@ impl Peers {
             if debts.is_empty() {
                 self.channel.watch(*node, false);
             }
-            debts.are_timed() || !debts.is_prompt() || !blocked.iter().all(BTreeSet::is_empty)
+            debts.are_timed() || !debts.is_prompt() || !blocked.is_empty()
         });
     }
 }

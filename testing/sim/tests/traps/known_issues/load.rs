@@ -159,33 +159,6 @@ fn a_hundred_nodes_settle_across_a_thin_link() {
     assert_eq!(unsettled, 0, "the cluster has not settled");
 }
 
-/// The server lets no request in while this count is 512 or more, not even one that needs nothing of the slow peer.
-#[test]
-#[should_panic = "one slow peer has closed the door"]
-fn one_slow_peer_does_not_close_a_nodes_door() {
-    let [control, waiting] = [millis(0), millis(20)].map(|per_kib| {
-        let mut cluster = Cluster::settled(unwatched(1), 0);
-        cluster.starve(
-            C,
-            Cpu {
-                per_kib,
-                ..taking(per_kib / 4)
-            },
-        );
-        let waiting_after = |number: usize| {
-            begin_read(&mut cluster, A, &cart(&number.to_string()), 3);
-            cluster.run_for(Duration::from_micros(100));
-            cluster.node(A).unwrap().awaiting_credit()
-        };
-        (0..15_000).map(waiting_after).max().unwrap()
-    });
-    assert!(control < 512, "{control}");
-    assert!(
-        waiting < 512,
-        "one slow peer has closed the door: {waiting}"
-    );
-}
-
 /// A node does work in the order in which it comes, whatever its size. Its processor has about a real one's speed.
 #[test]
 #[should_panic = "a small cart has waited for large ones"]

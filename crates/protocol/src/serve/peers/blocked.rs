@@ -1,0 +1,99 @@
+//! The requests that wait for one peer's credit, and how far they hold up the node's other clients.
+
+use std::collections::BTreeSet;
+
+use cartwheel_channel::Track;
+
+use super::Waiter;
+
+/// So many writes may wait for the worst peer without being counted. A third copy waits too, until its write is saved.
+const SPARED_WRITES: usize = 512;
+
+#[derive(Default)]
+pub(super) struct Blocked {
+    by_track: [BTreeSet<Waiter>; Track::ALL.len()],
+    /// Those whose home is this node.
+    writes: usize,
+}
+
+impl Blocked {
+    pub fn insert(&mut self, track: Track, waiter: Waiter) {
+        let is_new = self.by_track[track as usize].insert(waiter);
+        self.writes += usize::from(is_new && waiter.is_at_home);
+    }
+
+    pub fn remove(&mut self, waiter: Waiter) {
+        for waiters in &mut self.by_track {
+            self.writes -= usize::from(waiters.remove(&waiter) && waiter.is_at_home);
+        }
+    }
+
+    pub fn pop(&mut self, track: Track) -> Option<Waiter> {
+        let oldest = self.by_track[track as usize].pop_first()?;
+        self.writes -= usize::from(oldest.is_at_home);
+        Some(oldest)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.by_track.iter().all(BTreeSet::is_empty)
+    }
+
+    fn len(&self) -> usize {
+        self.by_track.iter().map(BTreeSet::len).sum()
+    }
+}
+
+/// All that wait for credit.
+pub(crate) struct Backlog {
+    /// Those that are a sign of overload.
+    pub counted: usize,
+    /// Those that wait for the worst peer. If they counted, it would close the door on the clients who need nothing of it. Many
+    /// writes do count, since they would turn short if they waited for long.
+    pub left_out: usize,
+}
+
+impl Backlog {
+    pub(super) fn of<'a>(peers: impl Iterator<Item = &'a Blocked>) -> Self {
+        let (mut all, mut left_out) = (0, 0);
+        for blocked in peers {
+            all += blocked.len();
+            left_out = left_out.max(blocked.len() - blocked.writes.saturating_sub(SPARED_WRITES));
+        }
+        Self {
+            counted: all - left_out,
+            left_out,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Time;
+    use crate::message::Id;
+
+    fn with(reads: u64, writes: u64) -> Blocked {
+        let mut blocked = Blocked::default();
+        for number in 0..reads + writes {
+            let waiter = Waiter {
+                since: Time::default(),
+                id: Id(number),
+                is_at_home: number < writes,
+            };
+            (0..2).for_each(|_| blocked.insert(Track::Quick, waiter));
+        }
+        blocked
+    }
+
+    #[test]
+    fn only_a_second_slow_peer_or_many_writes_are_an_overload() {
+        let counted = |peers: &[Blocked]| Backlog::of(peers.iter()).counted;
+        assert_eq!(counted(&[with(20_000, 500), with(0, 0)]), 0);
+        assert_eq!(counted(&[with(20_000, 500), with(600, 10)]), 610);
+        let mut needed = [with(0, 1112)];
+        assert_eq!(counted(&needed), 600);
+        let oldest = needed[0].pop(Track::Quick).unwrap();
+        needed[0].remove(oldest);
+        assert_eq!(counted(&needed), 599);
+    }
+}
