@@ -238,6 +238,30 @@ fn add_through_an_owner_that_missed_a_checkout(level: Level) {
     assert_eq!(cluster.shows(a, &key), "1 pen");
 }
 
+/// Its node stops before it can flag that deadline, so only the add's own birth keeps it apart.
+#[test]
+fn an_add_through_an_owner_that_missed_a_checkout_takes_no_deadline_that_was_never_confirmed() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    cluster.save(a, &key, add("mug", 1));
+    let read = cluster.read_time(c, &key);
+    cluster.run_for(millis(100));
+    cluster.hold(move |item| {
+        item.from != item.to && [a, c].contains(&item.from) && item.may_bring_write()
+    });
+    let mut checkout = clear(read);
+    checkout.w = 1;
+    cluster.save(a, &key, checkout);
+    cluster.begin(c, &key, expire(read, Some(seconds(20))));
+    cluster.run_for(millis(100));
+    cluster.crash(c);
+    cluster.save(b, &key, add("pen", 1));
+    cluster.release();
+    cluster.restart(c);
+    heal(&mut cluster);
+    assert_eq!(cluster.shows(a, &key), "1 pen");
+}
+
 #[test]
 fn a_request_that_empties_a_cart_and_fills_it_begins_a_new_one_though_the_old_lives_on_elsewhere() {
     let key = cart("k");
