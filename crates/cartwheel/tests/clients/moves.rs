@@ -349,6 +349,39 @@ fn a_retry_saves_the_deadline_that_its_first_attempt_did_not_and_its_token_has_t
 }
 
 #[test]
+fn a_retry_that_leaves_out_its_lifetime_is_refused() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let (mut http, key) = (cluster.client(NODE), [("Idempotency-Key", "k")]);
+    post_keyed(&mut http, "ada", &add_for(5000))?;
+    let body = json!({"changes": add_for(1)["changes"]});
+    let answer = http.send_json("POST", "/v1/carts/ada", &key, &body)?;
+    assert_eq!(answer.status, 422);
+    Ok(())
+}
+
+#[test]
+fn every_kind_of_read_says_how_many_members_are_unheard() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let http = &mut cluster.client(NODE);
+    let mut expect = |cluster: &mut Cluster, unheard: Value| {
+        cluster.wait_for("reads to count the members", |_| {
+            for path in ["carts/ada", "carts/ada/lines", "objects/ada"] {
+                let answer = http.send("GET", &format!("/v1/{path}"), &[], b"")?.json()?;
+                ensure!(answer["unheard"] == unheard && answer["degraded"] == false);
+            }
+            let (_, batch) = post(http, "/v1/batch/read", json!({"carts": ["ada"]}))?;
+            ensure!(batch["carts"][0]["unheard"] == unheard);
+            Ok(())
+        })
+    };
+    expect(&mut cluster, Value::Null)?;
+    cluster.kill("west-1")?;
+    expect(&mut cluster, json!(1))?;
+    cluster.restart("west-1")?;
+    expect(&mut cluster, Value::Null)
+}
+
+#[test]
 fn a_batch_gives_each_cart_as_a_read_would() -> Result<()> {
     let cluster = three_nodes()?;
     let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));

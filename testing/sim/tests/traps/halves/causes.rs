@@ -19,7 +19,7 @@ fn edit_across_a_cut(cluster: &mut Cluster, cut_off: &[Host], w: u8, via: Host) 
     cluster.save(via, &key, set(updated, "pen", 7));
 }
 
-/// The larger cluster has yet to notice the cut.
+/// Much of the larger cluster has yet to notice the cut.
 #[test]
 fn an_edit_with_an_updated_context_does_not_show_before_a_degraded_write_that_removed_nothing() {
     for nodes_per_dc in [3, 25] {
@@ -27,8 +27,10 @@ fn an_edit_with_an_updated_context_does_not_show_before_a_degraded_write_that_re
         let [a, b, _] = cluster.owners(&key).try_into().unwrap();
         let cut_off = &cluster.strangers(&key)[..2];
         edit_across_a_cut(&mut cluster, cut_off, 2, a);
+        for host in cluster.hosts().filter(|it| !cut_off.contains(it)) {
+            assert_eq!(cluster.shows(host, &key), "1 mug, 7 pen (degraded)");
+        }
         assert_eq!(read_strictly(&mut cluster, b, &key, 3), "refused");
-        assert_eq!(cluster.shows(b, &key), "1 mug, 7 pen (degraded)");
         cluster.finish();
         assert_eq!(cluster.shows(b, &key), "5 mug, 7 pen");
     }
