@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cartwheel_causal::{Field, Row};
+use cartwheel_causal::{Actor, Allocation, Field, Row};
 use cartwheel_ring::{Key, NodeId};
 use smallvec::SmallVec;
 
@@ -333,7 +333,11 @@ impl Writing {
                     local.counters.writes_withdrawn += 1;
                     self.convoy.riders.push(writer.withdrawn(&allocation));
                 }
-                Some(Grant::Dots(allocation, receipt)) => {
+                Some(Grant::Dots(mut allocation, receipt)) => {
+                    if writer.has_seen(&allocation) {
+                        local.counters.dot_collisions += 1;
+                        take_unused_actor(&mut allocation, local.entropy.u64(..));
+                    }
                     writer.take_dots(allocation, receipt, stamped, issuers_dead.clone());
                     self.convoy.riders.push(writer);
                 }
@@ -533,6 +537,13 @@ impl Writing {
             });
         }
         (desk.write_convoys).send_again(local.now, &convoy.route, convoy.since, again);
+    }
+}
+
+/// For dots that a home has issued again, after a memory snapshot. The write would end them itself.
+fn take_unused_actor(allocation: &mut Allocation, random: u64) {
+    for span in &mut allocation.spans {
+        span.lane = Actor::from_random(random).lane(span.lane.number());
     }
 }
 

@@ -444,6 +444,11 @@ impl Writer {
         allocation.meets(&self.needs) && receipt.is_none_or(|it| it.counter < Span::LIMIT)
     }
 
+    /// Whether its context has any of these dots.
+    pub fn has_seen(&self, Allocation { spans, .. }: &Allocation) -> bool {
+        (self.context.iter()).any(|it| spans.iter().any(|span| it.dots().has_seen_any(*span)))
+    }
+
     /// Whether it gives a deadline, and its client has gone. The key may since have been deleted by a command that could not see it,
     /// and the next cart would get that deadline. A write with an idempotency key is expected at any time until it is answered.
     pub fn is_unwanted(&self) -> bool {

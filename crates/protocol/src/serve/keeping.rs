@@ -24,13 +24,22 @@ impl Turn<'_> {
     /// Merges a parcel into this node's copy. A node keeps whatever it is sent, owner or not, and
     /// hands on later what is not its own.
     pub fn keep(&mut self, parcel: &Parcel, row: &Row) -> Result<Merged, StoreUnavailable> {
-        self.file_new_receipts(parcel)?;
-        self.merge(parcel, row)
+        let aliases = self.file_new_receipts(parcel)?;
+        self.merge(parcel, row, &aliases)
     }
 
-    /// The second half of [`Self::keep`].
-    pub fn merge(&mut self, parcel: &Parcel, row: &Row) -> Result<Merged, StoreUnavailable> {
-        let merged = self.store.merge(parcel, row)?;
+    /// The second half of [`Self::keep`]. The copy has the `aliases` already, unless a twin's dot was issued twice: it has then
+    /// dropped them, and the other twin must move with them.
+    pub fn merge(
+        &mut self,
+        parcel: &Parcel,
+        row: &Row,
+        aliases: &Row,
+    ) -> Result<Merged, StoreUnavailable> {
+        let paired = (!aliases.is_empty()).then(|| row.merge(aliases));
+        let merged =
+            self.store
+                .merge_at(self.settings.level, parcel, paired.as_ref().unwrap_or(row))?;
         self.counters.dot_collisions += u64::from(merged.had_collision);
         self.partitions.note_rows(self.partition_of(&parcel.key));
         Ok(merged)

@@ -34,7 +34,7 @@ use cartwheel_ring::{Key, NodeId};
 
 pub(crate) use self::errand::{Errand, Untaken};
 use self::holdings::Holdings;
-use self::home::{Batches, Handing, Numbering, Saving, Step, Turns};
+use self::home::{Batches, Handing, Numbering, Orphans, Saving, Step, Turns};
 pub(crate) use self::inspection::Inspection;
 pub(crate) use self::items::*;
 pub(crate) use self::keepers::{Handover, Keepers, Unanswered};
@@ -56,6 +56,7 @@ pub(crate) struct Serve {
     numbering: Numbering,
     batches: Batches,
     saving: Saving,
+    orphans: Orphans,
     replica: Replica,
     holdings: Holdings,
 }
@@ -126,6 +127,7 @@ impl Serve {
                     Reply::Copy(news) => self.saving.hear(turn, from, tag, news),
                     Reply::Present { .. } | Reply::Synced => {}
                     reply => {
+                        let reply = self.orphans.hear(turn, from, tag, reply)?;
                         let Some(saved) = self.batches.pass_on(turn, (from, tag), &reply) else {
                             return Some((tag, reply));
                         };
@@ -221,6 +223,7 @@ impl Serve {
         self.batches.end_turn(turn, &mut self.saving);
         self.handing.end_turn(turn, &mut self.saving);
         self.numbering.end_turn(turn);
+        self.orphans.advance(turn, false);
         self.holdings.announce(turn);
         turn.peers.sweep(turn.view.present());
     }
@@ -242,6 +245,7 @@ impl Serve {
         self.holdings.beat(turn);
         turn.peers.keepers.forget(turn.now);
         self.handing.forget(turn.now);
+        self.orphans.advance(turn, true);
     }
 
     pub fn note_pause(&mut self, now: Time, paused_for: Duration) {
@@ -260,7 +264,8 @@ impl Serve {
 
     /// Stops saving. The entries must be able to tell, by the end of their sessions.
     pub fn forget_writes(&mut self) {
-        (self.turns, self.batches, self.saving) = Default::default();
+        (self.turns, self.batches) = Default::default();
+        (self.orphans).adopt(std::mem::take(&mut self.saving).into_unsaved());
     }
 
     /// The keys whose copies here have been found full of gaps.

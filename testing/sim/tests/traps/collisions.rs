@@ -335,3 +335,73 @@ fn a_cart_expires_although_all_its_lines_have_new_dots() {
         "a line outlives its deadline: {cart}"
     );
 }
+
+/// The first attempt has the dot of a forgotten tv. The second is made once those two have moved, on a node that has missed that.
+#[test]
+fn a_twin_that_comes_after_the_other_has_moved_counts_once() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 1);
+    cluster.save(A, &key, on_every_owner("tv"));
+    revert_with_the_witness(&mut cluster, || at_snapshot(&key, 1));
+    let click = || Write {
+        idempotency_key: Some(1),
+        ..add("mug", 1)
+    };
+    cluster.hold_if_any(|item| item.answers_pull() && item.from == C);
+    cluster.run_for(seconds(2));
+    cluster.isolate(&[C]);
+    cluster.run_for(seconds(3));
+    cluster.save(A, &key, click());
+    cluster.release();
+    cluster.hold(|item| item.to == C && item.may_bring_rows());
+    cluster.mend_all();
+    assert!(
+        cluster.run_until(seconds(20), |it| it.stored(B, &key).has_line(b"tv")
+            && it.stored(A, &key).has_line(b"tv"))
+    );
+    cluster.save(C, &key, click());
+    assert_eq!(cluster.stored(A, &key).quantity(b"mug"), 1);
+    cluster.release();
+    assert_eq!(in_the_end(&mut cluster, &key), "1 mug, 1 pen, 1 tv");
+    assert!(cluster.counters().get("twins_aliased") > 0);
+}
+
+/// The read saw a version under the dot that the put is offered, so the put would replace itself.
+#[test]
+fn a_put_whose_context_has_the_dot_that_it_is_offered_takes_another() {
+    let key = object("k");
+    let mut cluster = with_a_first_version(&key);
+    cluster.save(A, &key, put(None, "second"));
+    let read = cluster.read(A, &key);
+    revert_with_the_witness(&mut cluster, || with_a_first_version(&key));
+    cluster.save(A, &key, put(Some(read), "third"));
+    assert_eq!(in_the_end(&mut cluster, &key), "1 third");
+}
+
+/// C has the forgotten put, misses the one with its dot, and takes all the later ones before any repair.
+#[test]
+fn replicas_come_to_hold_both_of_two_puts_with_one_dot_although_their_later_puts_are_the_same() {
+    let key = object("k");
+    let put_many = |cluster: &mut Cluster, name: &str, count| {
+        for number in 0..count {
+            cluster.save(A, &key, put(None, &format!("{name} {number}")));
+        }
+    };
+    let snapshot = || snapshot_after(|cluster| put_many(cluster, "old", 128));
+    let mut cluster = snapshot();
+    put_many(&mut cluster, "forgotten", 1);
+    revert_with_the_witness(&mut cluster, snapshot);
+    cluster.hold(|item| item.is_background());
+    cluster.crash(C);
+    put_many(&mut cluster, "missed", 1);
+    cluster.run_for(seconds(5));
+    cluster.start(C);
+    cluster.run_for(seconds(5));
+    put_many(&mut cluster, "new", 70);
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.counters().get("dot_collisions"), 0);
+    cluster.release();
+    cluster.run_for(seconds(60));
+    let versions = in_the_end(&mut cluster, &key);
+    assert_eq!(versions.split(", ").count(), 200, "a saved put is lost");
+}

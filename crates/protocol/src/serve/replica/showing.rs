@@ -153,7 +153,7 @@ pub(super) fn share(
         false => Row::default().with_receipts(parcel.receipts.dots()),
     };
     Ok(Reply::Shared(Shared {
-        receipts: turn.merge(parcel, &row)?.row.receipts().clone(),
+        receipts: turn.merge(parcel, &row, &aliases)?.row.receipts().clone(),
         owners: votes.then(|| turn.view.ring().owners(partition).digest()),
         aliases,
     }))

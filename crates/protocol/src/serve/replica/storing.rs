@@ -66,14 +66,14 @@ impl Replica {
             return Ok(());
         }
         // A report must have the aliases.
-        turn.file_receipts(key, &parcel.receipts)?;
+        let aliases = turn.file_receipts(key, &parcel.receipts)?;
         let news = report.as_ref().map(|report| report.news(turn, key, &row));
         let news = news.transpose()?.flatten();
         let (copy, clock) = (turn.store.row(key)?, turn.time().time);
         let is_doubted = *is_doubted || expiry::doubts(&copy, &row, *belief, || clock);
         let outline = is_doubted.then(|| Box::new(expiry::outline(&copy)));
         let row = expiry::with_followers(&copy, row);
-        let merged = turn.merge(parcel, &row)?;
+        let merged = turn.merge(parcel, &row, &aliases)?;
         let is_hint = !turn.partitions.of(partition).is_owner;
         if *has_stand_in {
             turn.store.note_delta(parcel, &merged, is_hint);

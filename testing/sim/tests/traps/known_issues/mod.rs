@@ -9,7 +9,6 @@ mod leases;
 mod leaves;
 mod load;
 mod refusals;
-mod refused_sets;
 mod replaced;
 mod reverts;
 mod stale_reads;
