@@ -79,7 +79,8 @@ impl Row {
     pub fn shadows(&self) -> Self {
         let buried = self.burials.dots();
         let all = self.spans().chain(buried.spans());
-        let is_shadow = |it: &Span| it.lane.shadowed().is_some() && it.lane.number() <= SHARED_LANE;
+        let is_shadow =
+            |it: &Span| it.lane.shadowed().is_some() && Sign::in_lane(it.lane).is_none();
         Self::of_dead(&all.filter(is_shadow).collect())
     }
 

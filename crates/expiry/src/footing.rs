@@ -71,10 +71,8 @@ impl Lifetime {
     }
 
     /// Nor is it ever an orphan.
-    pub fn is_orphan(&self, dots: Span, row: &Row, last_end: Option<Deadline>) -> bool {
-        self.is_shaken(row)
-            && !self.has_witness(row, last_end)
-            && !super::traces::vouch_for(dots, row)
+    pub fn is_orphan(&self, row: &Row, last_end: Option<Deadline>) -> bool {
+        self.is_shaken(row) && !self.has_witness(row, last_end)
     }
 
     /// Whether the key has a string, or a line from when it was given. One from before the cart's `last_end` does not count.

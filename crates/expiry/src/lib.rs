@@ -25,7 +25,6 @@ mod stamping;
 #[cfg(test)]
 mod tests;
 pub mod timeline;
-mod traces;
 #[cfg(test)]
 mod twin_tests;
 mod writing;

@@ -103,15 +103,7 @@ impl World {
         if is_degraded(nodes) {
             correction.ended = correction.ended.merge(&flags(delta, context, &allocation));
         }
-        let actor = Lane((nodes[0] as u64 + 1) << 12).actor();
-        let traces = match std::env::var("TRACES") {
-            Ok(it) if it == "both" => {
-                super::traces::of_a_write(&home.merge(replica), delta, actor, now)
-            }
-            Ok(_) => super::traces::of_a_write(home, delta, actor, now),
-            Err(_) => Row::default(),
-        };
-        self.store(nodes, &delta.merge(&traces));
+        self.store(nodes, delta);
         let amended = stamped(delta.clone(), correction.stamp.unwrap_or(stamp), |_| true);
         (self.amendments).push((nodes, amended.merge(&correction.ended)));
     }
@@ -467,18 +459,9 @@ fn checkouts_are_to_deadlines_what_removals_are() {
 
 /// No deadline passes before the heal. With `any`, a request may reach any two nodes.
 fn split_against_redis(seed: u64, any: bool) {
-    split_with(seed, any, false, false);
-}
-
-/// With `is_one_sided`, only the small side takes requests in the split. Says whether a line was late.
-fn split_with(seed: u64, any: bool, is_one_sided: bool, is_exact: bool) {
     let (mut world, mut redis, random) =
         (World::of(seed), Redis::default(), &mut Rng::with_seed(seed));
-    let has_no_owner = std::env::var("NO_OWNER").is_ok();
-    let sides: [&[usize]; 2] = match has_no_owner {
-        true => [&[0, 1, 2], &[3, 4]],
-        false => [&[0, 1], &[2, 3, 4]],
-    };
+    let sides: [&[usize]; 2] = [&[0, 1], &[2, 3, 4]];
     // The unused draw keeps each seed's history.
     let (cut, _, mut ends, mut reads) =
         (random.u8(1..5), random.u8(1..9), vec![], Vec::<Read>::new());
@@ -488,7 +471,7 @@ fn split_with(seed: u64, any: bool, is_one_sided: bool, is_exact: bool) {
         } else if any {
             &[0, 1, 2, 3, 4]
         } else {
-            sides[usize::from(step >= cut && (is_one_sided || random.bool()))]
+            sides[usize::from(step >= cut && random.bool())]
         };
         let nodes = two_of(side, random);
         match random.u8(..9) {
@@ -527,7 +510,7 @@ fn split_with(seed: u64, any: bool, is_one_sided: bool, is_exact: bool) {
         if step < cut || random.u8(..4) == 0 {
             world.log.push("in step".into());
             let row = world.rows[nodes[0]].clone();
-            (if step < cut && !has_no_owner {
+            (if step < cut {
                 &[0, 1, 2, 3, 4][..]
             } else {
                 side
@@ -537,7 +520,6 @@ fn split_with(seed: u64, any: bool, is_one_sided: bool, is_exact: bool) {
         }
     }
     ends.sort_unstable();
-    let mut is_late = false;
     for end in ends {
         world.now = end + 1;
         let (shown, log) = (world.view(&[0, 1, 2, 3, 4]).lines, &world.log);
@@ -546,13 +528,7 @@ fn split_with(seed: u64, any: bool, is_one_sided: bool, is_exact: bool) {
             shown.is_superset(expected),
             "an add is lost: seed {seed} shows {shown:?} for {expected:?}: {log:?}"
         );
-        is_late |= shown != *expected;
     }
-    assert!(
-        !(is_exact && is_late),
-        "a line has outlived its cart: seed {seed} {:?}",
-        world.log
-    );
 }
 
 #[test]
@@ -666,17 +642,4 @@ fn a_renewal_whose_cart_is_emptied_before_it_is_saved_takes_no_later_add_beyond_
             );
         }
     }
-}
-
-#[test]
-fn bytes_of_an_expired_cart_that_had_a_removal() {
-    let (mut world, random) = (World::default(), &mut Rng::with_seed(0));
-    world.add([0, 1]);
-    let read = world.read([0, 1]);
-    world.add([0, 1]);
-    world.remove([0, 1], &read, true, random);
-    world.renew_on(ALL);
-    let (row, end) = (world.merged(ALL), Timestamp(2000 * STEP));
-    let left = row.merge(&Timeline::as_of(&row, end).destruction(end).unwrap());
-    println!("census: it leaves {} bytes", left.encode().len());
 }

@@ -71,10 +71,7 @@ pub fn dots_of_lines(row: &Row) -> Row {
 }
 
 pub(super) fn all_in(row: &Row) -> Row {
-    Sign::Flag
-        .all_in(row)
-        .merge(&Sign::Drop.all_in(row))
-        .merge(&super::traces::all_in(row))
+    Sign::Flag.all_in(row).merge(&Sign::Drop.all_in(row))
 }
 
 /// The signs that can tell a deadline nothing new, if its writer has this row, in which moved lines are hidden.
@@ -83,14 +80,11 @@ pub(super) fn all_in(row: &Row) -> Row {
 /// would look the same once that line had been removed.
 pub(super) fn settled(row: &Row) -> Row {
     let (flags, drops) = (Sign::Flag.all_in(row), Sign::Drop.all_in(row));
-    let traces = super::traces::all_in(row);
     if flags.is_empty() && drops.is_empty() && !is_involved(row) {
-        return traces;
+        return Row::default();
     }
     let deadlines = row.only_fields([DEADLINE].into_iter());
     let drops = drops.merge(&Sign::Drop.on(&deadlines.seen().without(&deadlines.dead())));
     let flags = Sign::Flag.only_on(&flags, row, &dots_of_lines(row));
-    flags
-        .merge(&traces)
-        .merge(&Sign::Drop.only_on(&drops, row, &Row::default()))
+    flags.merge(&Sign::Drop.only_on(&drops, row, &Row::default()))
 }
