@@ -79,7 +79,7 @@ Another model, which wrote none of these either, read them later. **One story wa
 
 | Change | Verdict |
 |---|---|
-| `a_read_that_gives_up_its_second_round_…` demanded 900 pens, and now 600 at the same point | **Looser.** A degraded read was to have every write of the nodes that answered, and this one drops 300. The old demand is back as an expected failure, with [a known issue](../docs/known-issues.md#a-degraded-read-can-leave-out-an-owner-that-answered). The story's second read is a gain |
+| `a_read_that_gives_up_its_second_round_…` demanded 900 pens, and now 600 at the same point | **Looser.** A degraded read was to have every write of the nodes that answered, and this one drops 300. The old demand is back as an expected failure, with [a known issue](proofs.md#right-as-they-are). The story's second read is a gain |
 | The search no longer excuses seed 4500000000165, whose expected failure is gone | Stricter. Two stories have its rules |
 | `an_add_is_told_its_quantity_while_one_owner_is_down_…` must now pass | Stricter |
 | An edit that shows before its cause moved to "What no store can do" | Right, since every copy of the cause is out of reach |
