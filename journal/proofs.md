@@ -58,8 +58,11 @@ This assumes that the answer is a number, as stock clients demand. An error woul
 ### A retry brings back a removed item
 
 A read shows *n* adds with idempotency keys, and every disk that has them is lost. Its client removes the line with that read's context. Then an add with some key arrives. If the key was among the *n*, it must do nothing, and otherwise it must count.
-Only the context knows which, so it must tell every set of *n* keys from every other, against 3. That holds for the entry's other triggers too: W disks are lost, or the disks are beyond a split, where the side must answer as if they were lost.
+Only the context knows which, so it must tell every set of *n* keys from every other, against 3. If the disks are only beyond a split, the other side must answer as if they were lost.
 That a context names sixteen is a choice, which keeps it short enough for a header.
+
+The entry also had the trigger "W disks are lost", which this does not cover, as an independent check by a model found. One add is enough there: a context leaves out a receipt that is on two disks, and could name it.
+That needs no proof, since nothing is promised of a write once all its disks are lost. The guarantees now say so of its retry too.
 
 ### A retried checkout puts sold lines back
 
