@@ -1,7 +1,7 @@
 //! A node is put back to a memory snapshot, and so is the witness that would have told it. It then gives a write the
 //! dots of one that it has forgotten.
 
-use cartwheel_sim::{Revert, add, cart, seconds};
+use cartwheel_sim::{Revert, add, cart, remove, seconds, set};
 
 use super::{A, add_alone, answer_to, at_snapshot, in_the_end, on_every_owner, only_member};
 use crate::cart_bound_for;
@@ -56,4 +56,21 @@ fn a_renewal_holds_although_its_dot_has_been_replaced_in_the_name_of_another() {
 fn a_removal_whose_read_is_from_before_a_revert_takes_the_item_that_it_saw() {
     let cart = after_a_removal_with_a_read_from_before_a_revert();
     assert_eq!(cart, "1 pen, 1 tv", "a removal leaves the item that it saw");
+}
+
+/// The reverted nodes are a quorum, and its dot is that of a mug which has been removed. C's copy could tell, since it still has the pen.
+#[test]
+#[should_panic = "a saved set is lost"]
+fn a_set_that_reverted_nodes_save_under_a_removed_dot_keeps_its_line() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 1);
+    cluster.save(A, &key, on_every_owner("mug"));
+    let read = cluster.read(A, &key);
+    cluster.save(A, &key, remove(read, "mug"));
+    revert_with_the_witness(&mut cluster, || at_snapshot(&key, 1));
+    cluster.isolate(&[2]);
+    let read = cluster.read(A, &key);
+    cluster.save(A, &key, set(read, "pen", 5));
+    let cart = in_the_end(&mut cluster, &key);
+    assert_eq!(cart, "5 pen", "a saved set is lost");
 }
