@@ -217,7 +217,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A move could leave a line in neither cart](bug-move-leaves-a-line-in-neither-cart.md) (fixed): a line now leaves its cart only if the other has it.
 - [A memory snapshot can lose a saved write](bug-revert-loses-a-write.md) (fixed, unless the node's witness is put back too: then writes that look alike, which no bounded row can tell apart, can be lost, and an older removal can miss its item).
 - [After a revert, a saved decrement is undone where its units have moved](bug-moved-units-come-back.md) (fixed).
-- [After a revert, a pile with many issuers loses even its last put](bug-pile-of-many-lanes-loses-a-put.md) (fixed, but for one case): they share 64 hashes.
+- [After a revert, a pile with many issuers loses even its last put](bug-pile-of-many-lanes-loses-a-put.md) (fixed): they share 64 hashes.
 - [After a revert, a removal raised a quantity](bug-removal-mistakes-another-write-for-its-units.md) (fixed): it took another line's write for the units that a decrement had seen.
 - [One large cart stopped a node from ever catching up](bug-large-row-never-travels.md) (fixed): a row of any size now travels, and goes last.
 - [Paying for a large row stopped the repair of other keys](bug-arrears-stop-repair.md) (fixed): a sync steps aside while it waits, and hints are paid by instalments too.
@@ -363,6 +363,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A lone node hid its holes after a lost table, and in a backup](bug-lone-node-hides-its-holes.md) (fixed): a missing table counts as unread, and the backup fails.
 - [No lease without a timekeeper](no-lease-without-a-timekeeper.md): a data center's only machine reads by quorum. [A patch](no-lease-without-a-timekeeper.patch) that waits every lease out took writes past 2 s.
 - [Leases at the home](leases-at-the-home.md): every write waits out the leases that lack it, and the next has a late holder's revoked. Also hurried looks.
+- [Four losses after a revert that no proof excused](reverts-that-can-be-mended.md): a refused edit, a twin, a decrement and a put in a pile are kept. A saved edit under a removed dot is not.
 - [A revert is told by the hypervisor](reverts-with-the-witness.md), where it can be. Puts with one dot are compared by value, and slow witnesses are waited for.
 - [Nobody votes on a copy with holes](holes.md), unless enough others are whole: lost tables are not shown as empty carts.
 - [A lone node still hid its holes](bug-lone-node-misses-lost-tables.md) (fixed for N = 1): a salvage knows which tables there should be, and a new owner does not catch up from holes.

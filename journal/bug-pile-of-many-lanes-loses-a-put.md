@@ -1,6 +1,6 @@
 # After a revert, a pile with many issuers loses even its last put
 
-*2027-01-06. Status: [fixed](reverts-with-the-witness.md#puts-with-one-dot), but for one case. It needs a node that is [reverted together with its witness](bug-revert-loses-a-write.md), and an object with over 128 siblings.*
+*2027-01-06. Status: [fixed](reverts-with-the-witness.md#puts-with-one-dot), and its last case [at level 13](reverts-that-can-be-mended.md#a-put-in-a-pile). It needs a node that is [reverted together with its witness](bug-revert-loses-a-write.md), and an object with over 128 siblings.*
 
 ## How it showed
 

@@ -74,7 +74,7 @@ a deadline those of what it covers. That is not built.
 - `unseen_reverts.rs` has the eight stories that showed the bug, and one for each of the other decisions. Each has a planted bug.
 - Seeds from 500,000,000,000 revert machines at any moment, in mid-request and beside every other fault.
 - `a_node_that_is_reverted_together_with_its_witness_ends_no_saved_write` and `a_node_that_is_reverted_to_when_it_was_the_only_member_ends_no_saved_write` were expected to fail, and now pass. Each has a planted bug.
-- The same two stories with a second mug in place of another item, `…_counts_an_add_that_is_like_a_saved_one`, are expected to fail. So are the others that [the known defects](../docs/known-issues.md#restoring-memory-snapshots-can-lose-a-saved-write) name.
+- The same two stories with a second mug in place of another item, `…_counts_an_add_that_is_like_a_saved_one`, are expected to fail. So are the others that [the known defects](../docs/impossible.md#machines-that-are-put-back-to-memory-snapshots-together-can-lose-a-write) name.
 - `traps/collisions.rs` has seven stories, of puts, lowerings, deadlines and an older removal. Each failed while only one write moved. Four have planted bugs.
 - `causal/tests/collisions.rs` has three properties. Three runs from one snapshot keep their adds and lowerings in any order of meeting. Copies of any runs come to the same bytes. And no writes with dots of their own
   collide, twins and grafts among them.
@@ -139,7 +139,7 @@ This one was on moving both writes, and looked first for harm where nothing is r
 - **A twin counted twice if it moved on a copy that lacked its alias.** A copy that had the alias moved it to the new dots of the first twin instead. Now every twin that the copy knows of moves to its own, and the alias moves too.
   `a_twin_that_moves_before_its_alias_is_known_counts_once` failed before. Moving only the twin that had collided lost a lowering, which `a_lowering_follows_twins_whichever_of_them_has_collided` shows. If only some of a write's dots move, the new alias stays in the row for good.
 - **That does not cure every order.** An alias that arrives by itself after the move ends both old dots and is dropped. A copy that has only the other twin then moves it, and nothing joins the two.
-  The row would have to keep such aliases for good, or to know which write each was about. `a_twin_that_comes_after_its_alias_has_been_dropped_counts_once` is expected to fail.
+  The row would have to keep such aliases for good, or to know which write each was about. `a_twin_that_comes_after_its_alias_has_been_dropped_counts_once` was expected to fail, until [the store kept that order from arising](reverts-that-can-be-mended.md#a-twin).
 - **A fix for that was built and dropped.** An alias that arrived by itself moved along with every write that had moved from its dots. That test passed, but two separate adds then counted as one, and a lost add is worse than
   one that counts twice. `an_alias_that_comes_after_a_move_joins_no_writes_that_are_not_twins` shows it. The two tests give a copy the same four rows: a mug and a tv with one dot, an alias of that and another dot, and a mug with the other.
   If the mugs are the twins there is one mug, and if the tvs are there are two. So no rule of merging can pass both, and keeping the alias would not help either. Aliases, and the idempotency records that they are made from,

@@ -29,7 +29,7 @@ A version that must move is hashed first too. Otherwise two values with no hash 
 Each lane also keeps at least one hash, which [was measured](bug-pile-of-many-lanes-loses-a-put.md#the-attempt-that-failed) at 14 bytes for 66 lanes. Alone that cured little. Now it makes the rows differ, which is all that repair needs.
 
 One case is left. A replica misses the second put, and takes enough later ones of that lane to drop the hash before any repair. The rows are then equal, and nothing sends the values.
-Digests that covered values would end it, but every delete would have to read the values that it ends, and old disks would need a pass over them all. That was not built.
+Digests that covered values would end it, but every delete would have to read the values that it ends, and old disks would need a pass over them all. That was not built. From level 13, [each lane keeps the sum of the hashes that it drops](reverts-that-can-be-mended.md#a-put-in-a-pile).
 
 ## Slow witnesses
 
