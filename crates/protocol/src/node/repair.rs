@@ -69,6 +69,11 @@ impl Node {
         if is_beat && self.repair.has_surveyed_at(local.now) {
             note_handover(local, &self.repair);
         }
+        if is_beat {
+            (self.serve).regain_backers(&local.turn(), &|node, batches| {
+                self.repair.run_that_has(node, batches)
+            });
+        }
         if self.repair.is_in_a_hurry() {
             self.next_tick = self.next_tick.min(local.real_now);
         }

@@ -56,7 +56,7 @@ use crate::pacing::{Links, Pacer};
 use crate::readiness::PartitionStates;
 use crate::store::{Commit, Digest, Hold, RowId, Store, StoreUnavailable};
 use crate::timing::background::PULL_INTERVAL;
-use crate::{Counters, Time};
+use crate::{Counters, Map, Time};
 
 /// A sound peer has far fewer requests waiting for this node's device.
 const MAX_UNANSWERED: usize = walks::MAX_REQUESTS + 64;
@@ -376,6 +376,16 @@ impl Repair {
     /// Whether `node` has yet to confirm that its disk has what this one had of the partition in that batch.
     pub fn is_awaited(&self, node: NodeId, partition: Partition, batch: u64) -> bool {
         (self.source.keepers(partition)).is_none_or(|(it, _)| !it.is_kept_by(node, batch))
+    }
+
+    /// The life of `node`'s disk, if it has confirmed that for each of these partitions and batches in that life.
+    pub fn run_that_has(&self, node: NodeId, batches: &Map<Partition, u64>) -> Option<Id> {
+        let has = |(&partition, &batch): (&Partition, &u64)| {
+            // A later batch's changes have yet to be taken into account.
+            (self.source.keepers(partition))
+                .is_some_and(|(it, synced)| batch <= synced.batch && it.is_kept_by(node, batch))
+        };
+        self.source.run_of(node).filter(|_| batches.iter().all(has))
     }
 
     /// The keepers that may lack a row of a stray which was here at some time, once for each stray.

@@ -69,6 +69,8 @@ struct Audience {
     notice: Option<Sent>,
     /// None of its cursors is before this.
     pulled: Option<Commit>,
+    /// The life of its disk, as of its last release.
+    run: Option<Id>,
     /// The last hints that it has confirmed in full, and its disk then.
     confirmed: Option<(Hints, (Id, Commit))>,
 }
@@ -286,6 +288,10 @@ impl Source {
             .filter(|node| self.audiences[node].rounds_to_return > 0)
     }
 
+    pub fn run_of(&self, peer: NodeId) -> Option<Id> {
+        self.audiences.get(&peer)?.run
+    }
+
     pub fn awaits(&self, peer: NodeId) -> bool {
         (self.audiences.get(&peer)).is_some_and(|it| it.notice.is_some())
     }
@@ -393,6 +399,7 @@ impl Source {
             return;
         };
 
+        audience.run = release.disk.map(|(run, _)| run);
         let standings = (release.standings.iter())
             .flat_map(|(standing, count)| std::iter::repeat_n(*standing, (*count).into()))
             .chain(std::iter::repeat(Standing::Behind));

@@ -7,6 +7,8 @@
 //! Nodes on old disks can vote together under a ring that has long been replaced, and their successors know nothing of
 //! the writes that they take. So a node that hears late of a voter holds whatever it has yet to hand over.
 
+mod backing;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -14,6 +16,7 @@ use cartwheel_channel::{Fate, HANDFUL, Position, SILENT};
 use cartwheel_ring::{NodeId, Partition, Ring};
 use smallvec::SmallVec;
 
+use self::backing::{Backing, Pulled};
 use super::scope::OwnScope;
 use super::{Audience, Holding, Peers, Standing, State, Turn, Version, Voter};
 use crate::item::Item;
@@ -76,6 +79,7 @@ struct Episode {
     /// Sorted.
     partitions: Vec<Partition>,
     backer: Option<Voter>,
+    backing: Backing,
     audience: Audience,
     /// Those that may have short writes, each with the batch that has the last.
     short: Map<Partition, u64>,
@@ -173,6 +177,7 @@ impl Holdings {
                 short: partitions.iter().map(|it| (*it, batch)).collect(),
                 partitions,
                 backer: None,
+                backing: Backing::default(),
                 audience: Audience::Everybody,
                 version: self.version,
             }));
@@ -202,6 +207,7 @@ impl Holdings {
                     .filter(|it| ring.owners(*it).digest() == owners)
                     .collect(),
                 backer,
+                backing: Backing::default(),
                 audience,
                 short: Map::default(),
                 version: self.version,
@@ -228,8 +234,27 @@ impl Holdings {
             self.must_hear = self.must_hear.max(episode.audience);
         }
         episode.short.insert(partition, turn.store.latest_batch());
+        (episode.backing).note(backer, partition, &episode.short, turn.now);
         self.awaited = self.awaited.max(episode.version);
         episode.version
+    }
+
+    /// An owner that holds needs no backer, since reads may as well ask it.
+    fn regain_backers(&mut self, turn: &Turn, pulled: Pulled) {
+        for episode in self.episodes.iter_mut().filter(|it| it.backer.is_none()) {
+            let Some(&partition) = episode.partitions.first() else {
+                continue;
+            };
+            let owners = turn.view.ring().owners(partition);
+            if episode.owners == Some(owners.digest()) && !owners.contains(&turn.me) {
+                episode.backer =
+                    (episode.backing).regain(&owners, &episode.short, turn.now, pulled);
+            }
+            if episode.backer.is_some() {
+                self.version += 1;
+                self.is_to_hear = self.is_to_hear.max(episode.audience);
+            }
+        }
     }
 
     pub fn is_announced(&self, version: Version) -> bool {
@@ -474,5 +499,10 @@ impl Holdings {
 impl super::Serve {
     pub fn holdings(&self) -> &Holdings {
         &self.holdings
+    }
+
+    /// Call at each beat.
+    pub fn regain_backers(&mut self, turn: &Turn, pulled: Pulled) {
+        self.holdings.regain_backers(turn, pulled);
     }
 }

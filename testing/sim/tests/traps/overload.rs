@@ -1,5 +1,6 @@
 //! Nodes are short of processor time, and no node or link fails.
 
+mod backers;
 mod starvation;
 
 use std::time::Duration;

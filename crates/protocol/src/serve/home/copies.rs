@@ -354,6 +354,8 @@ impl Copies {
         self.owners.contains(&turn.me)
             && self.target(turn.me).is_some_and(|own| match &own.word {
                 Some(word) => self.is_from_voter(turn.me, word),
+                // A busy home is late at storing, and still merges its own copy at once.
+                None if own.sent.is_none() => own.standing(turn.peers) <= Standing::Late,
                 None => own.standing(turn.peers) == Standing::Prompt,
             })
     }
