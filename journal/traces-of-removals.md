@@ -11,6 +11,7 @@ A chain loses adds. A relay loses none, and cures every one-sided history of the
 
 **If both sides remove lines, no store can do better.** The small side removes the hat and adds a pen, and the large side removes the mug. If the mug went first, the cart was empty, which drops its deadline, and the pen must stay. If it went last, the pen must expire.
 No node hears anything different in the two orders, and only clocks could tell them apart.
+That does not cover a pen that is added *before* the hat is removed. The cart is then never empty in either order, but a relay does not help, since neither side has the other's trace.
 
 **If only one side does, the rows are to blame.** Had the large side removed the mug too, before the pen came, the cart would have been empty. Both removals kill the same dot, so the merged row is the same either way.
 To tell them apart, *every* removal must leave something of its own. That includes those of a healthy cluster, on a cart with no deadline, since a deadline may be out of sight.
