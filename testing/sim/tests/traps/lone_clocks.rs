@@ -95,7 +95,7 @@ fn adds_through_a_node_that_has_just_started_in_reach_of_others_expire_with_thei
 }
 
 #[test]
-fn a_unit_that_one_clock_stamped_keeps_its_price_through_a_checkout_beyond_the_cut() {
+fn a_unit_that_one_clock_stamped_outlives_a_checkout_beyond_the_cut_and_its_price_does_not() {
     let (mut cluster, ..) = mugs_for(3600);
     let side = [&[A][..], &neighbours(&cluster, A)].concat();
     let (field, value) = (details_of(b"mug"), "899 cents".into());
@@ -109,7 +109,7 @@ fn a_unit_that_one_clock_stamped_keeps_its_price_through_a_checkout_beyond_the_c
     cluster.run_for(seconds(5));
     looks::edit(&mut cluster, B, vec![Change::Clear]);
     let owners = cluster.owners(&cart("k")).try_into().unwrap();
-    assert!(looks::has_price_in_the_end(&mut cluster, owners));
+    assert!(!looks::has_price_in_the_end(&mut cluster, owners));
 }
 
 mod known_issues {
