@@ -9,13 +9,15 @@ All were tried in the simulator alone.
 
 The home merges its delta, and then hears that it was reverted. The new dot is dead elsewhere, so the delta only took away what it replaced.
 
-The home now keeps such deltas, up to 1,024, and asks the other owners for their copies. Whatever removes a write also ends what that replaced. So a copy that has the new dot dead and a replaced one live has never met the delta, and the home merges it again under the dots of a collision.
+The home now keeps such deltas, up to 1,024, and asks the other owners for their copies. Whatever removes a write also ends what that replaced in its own field. So a copy that has the new dot dead and a replaced one live has never met the delta, and the home merges it again under the dots of a collision.
 
 | Option | Why not |
 |---|---|
 | Save every such delta again | Under load, every snapshot has writes under way. The lost past has finished them, and those that it then removed would come back |
 | Look at the home's own row after it has caught up: the old value is superseded and not dead | A put or a clear kills what it replaces, and leaves no such sign |
 | Make that test in every merge | [See below](#what-is-left) |
+
+The first build took a replaced dot in any field for proof. A check by another model showed that a write of two changes, under way at a snapshot, then came back after the removal of one.
 
 A context from the lost past can also have the very dot that its write is offered, which then ends itself. The entry sees that, and takes an actor of its own.
 

@@ -128,7 +128,7 @@ fn an_entry_that_cannot_hear_that_its_owner_has_room_again_does_not_keep_waiting
     let [owner, entry, _] = shop.entries[..].try_into().unwrap();
     shop.is_changing = true;
     shop.cluster.run_short_of_room(owner);
-    shop.run_for(seconds(3));
+    shop.run_for(seconds(60));
     shop.cluster.cut(&[owner], &[entry]);
     shop.cluster.cut(&[entry], &[owner]);
     shop.cluster.mend_disk(owner);
