@@ -33,6 +33,13 @@ So a home that is out of touch stores it, as in any split, and the entry still v
 
 No message is added. The home syncs after the second owner, and no longer beside it, so such a write takes up to one sync longer. Another write to the key that comes meanwhile waits for the rest of that round trip.
 
+These are 300 adds with a renewal, each to an idle cart, on the simulator's regional links. Real nodes were not timed.
+
+| | Least | Median | p99 |
+|---|--:|--:|--:|
+| Level 12 | 13.4 ms | 15.8 ms | 18.5 ms |
+| Level 13 | 14.6 ms | 18.1 ms | 21.9 ms |
+
 ## Tests
 
 `an_unanswered_renewal_through_an_owner_that_missed_an_expiry_brings_no_line_back` was expected to fail. `such_a_renewal_brings_no_line_back_whenever_it_is_read_or_its_home_crashes` tries 30 moments for each.
