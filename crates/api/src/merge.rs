@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cartwheel_causal::{KeyType, Row, Terms, Timestamp};
+use cartwheel_protocol::errands::checkout;
 use cartwheel_protocol::errands::merge as errand;
 pub use cartwheel_protocol::errands::merge::Inexact;
 use cartwheel_protocol::{Found, Level, Read, Reply, Request, Saved, Write};
@@ -77,6 +78,12 @@ pub struct Door<'a, 'b, Memory> {
     pub own_writes: &'a OwnWrites<'b>,
 }
 
+impl<Memory: ReplyMemory + Sync> checkout::Door for Door<'_, '_, Memory> {
+    async fn pause(&self, time: Duration) {
+        tokio::time::sleep(time).await;
+    }
+}
+
 impl<Memory: ReplyMemory + Sync> errand::Door for Door<'_, '_, Memory> {
     type Failure = Failure;
     type Permit = Option<MemoryPermit>;
@@ -97,10 +104,6 @@ impl<Memory: ReplyMemory + Sync> errand::Door for Door<'_, '_, Memory> {
 
     fn timestamp(&self) -> Timestamp {
         clock::timestamp()
-    }
-
-    async fn pause(&self, time: Duration) {
-        tokio::time::sleep(time).await;
     }
 
     async fn read_guest(

@@ -70,6 +70,8 @@ pub struct Attempt {
     pub known_ended: Row,
     /// Whether its claims may say how to finish it.
     pub names_its_cart: bool,
+    /// That decides only when the sweep finishes it.
+    pub began: Timestamp,
     /// The request of the stopped attempt for which it stands in.
     finishes: Option<u64>,
 }
@@ -98,6 +100,7 @@ struct Entry {
     dot: Span,
     claim: Claim,
     standing: Standing,
+    began: Timestamp,
     unfinished: Option<Unfinished>,
 }
 
@@ -178,6 +181,7 @@ impl Attempt {
             terms: Terms::default(),
             known_ended: Row::default(),
             names_its_cart: false,
+            began: Timestamp::default(),
             finishes: None,
         }
     }
@@ -359,7 +363,7 @@ impl Attempt {
             Unfinished::encode(&self.shopper, &self.terms, lines, &mut value);
         }
         let assignment = Assignment {
-            timestamp: Timestamp::default(),
+            timestamp: self.began,
             value: &value,
         };
         parts.push(Row::assigning(CLAIMS, assignment, dot));
@@ -484,9 +488,11 @@ fn replaceable<'a>(mut ours: Vec<&'a Entry>, rivals: &[&Entry]) -> Vec<&'a Entry
 fn claims_in(guest: &Row) -> impl Iterator<Item = Entry> {
     let claims = guest.live_runs().filter(|(label, _)| label.field == CLAIMS);
     claims.filter_map(|(label, dot)| {
-        let (claim, standing, rest) = Claim::decode(label.assignment()?.value).ok()?;
+        let stored = label.assignment()?;
+        let (claim, standing, rest) = Claim::decode(stored.value).ok()?;
         Some(Entry {
-            unfinished: Unfinished::decode(rest, claim.request).ok(),
+            began: stored.timestamp,
+            unfinished: Unfinished::decode(rest, &claim).ok(),
             dot,
             claim,
             standing,

@@ -28,6 +28,8 @@ const ENDING_TAG: u8 = b'k';
 const TWINS: &[u8; 16] = &[0; 16];
 /// A checkout leaves so many bytes of old records to the sweep, which waits for those beyond a split.
 const MOST_BYTES_LEFT: usize = 64 << 10;
+/// A request that has so many records gets no further [seal](Taking::sealing).
+const MOST_RECORDS: usize = 8;
 
 /// One attempt's, as a row has it.
 pub struct Taking<'a> {
@@ -196,6 +198,20 @@ impl<'a> Taking<'a> {
             lines,
             Change::Graft(Row::merge_all(&mut Vec::from_iter(records)).into()),
         ))
+    }
+
+    /// The change by which a retry saves a record of the request once more, under a dot of its own, unless another has. The attempt
+    /// that wrote the first may yet replace it with a smaller one, after the retry has answered with its lines.
+    pub fn sealing(cart: &'a Row, request: &[u8; 16]) -> Option<Change> {
+        let attempts = Vec::from_iter(Self::all_in(cart).filter(|it| it.request == request));
+        let first = attempts.first().filter(|it| it.hides)?;
+        let copies = attempts
+            .iter()
+            .filter(|it| (it.until, it.lines) == (first.until, first.lines));
+        (copies.count() == 1 && attempts.len() < MOST_RECORDS).then(|| Change::Set {
+            field: TAKINGS_FIELD.into(),
+            value: encode(HIDING_TAG, request, &first.row(), first.until).into(),
+        })
     }
 
     /// Each record of another request: its dot, that request, and the dots that it has taken, as dead.

@@ -8,7 +8,9 @@
 
 use std::borrow::Cow;
 
-use cartwheel_causal::{Allocation, Context, Row, STRING_FIELD, Sign, Timestamp};
+use cartwheel_causal::{
+    Allocation, Context, Row, STRING_FIELD, Sign, Span, Timestamp, derived_actor,
+};
 
 use super::records::{DATING, DEADLINE, IDLE, Lifetime, Record, is_expiry_field, is_involved};
 use super::stamping::lines;
@@ -35,10 +37,25 @@ fn signed_part<'a>(context: &'a Context, delta: &Row) -> Cow<'a, Context> {
 }
 
 /// What a merge saves with its last write if that empties the guest's cart, which it leaves as `row`: the end of the old deadline.
-/// The write's review finds any that the merge has not read, but its node may not live to save that.
+/// The write's review finds any that the merge has not read, but its node may not live to save that. So a flag shakes those.
+///
+/// The flag is on a dot that only counts the logins. One on the moved lines might also be on dots that this row has never had, and no
+/// later deadline could list that.
 pub fn after_a_login(row: &Row, now: Timestamp) -> Row {
     let dropped = Timeline::at(row, now).older_than_every_line();
-    dropped.merge(&Sign::Drop.on(&dropped))
+    let lane = derived_actor("cartwheel logins", &[], 0, None).lane(0);
+    let earlier = row
+        .spans()
+        .find(|it| it.lane == lane)
+        .map_or(0, |it| it.end);
+    let (start, end) = (0, (earlier + 1).min(Span::LIMIT));
+    let logins = Row::killing([Span { lane, start, end }]);
+    Row::merge_all(&mut [
+        Sign::Drop.on(&dropped),
+        Sign::Flag.on(&logins),
+        dropped,
+        logins,
+    ])
 }
 
 /// What a write has yet to save, if most owners may have missed it.

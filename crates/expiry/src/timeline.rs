@@ -51,7 +51,7 @@ pub struct Timeline<'a> {
 /// The times at which a sweep has something to do to a stored copy, in order.
 pub fn falls_due(copy: &Row) -> Vec<Timestamp> {
     if !is_involved(copy) {
-        return Vec::new();
+        return Vec::from_iter(copy.first_merge_due());
     }
     let timeline = Timeline::at(copy, Timestamp(0));
     let mut times = Vec::from_iter(timeline.spells.iter().filter_map(Spell::falls_due));
@@ -60,6 +60,7 @@ pub fn falls_due(copy: &Row) -> Vec<Timestamp> {
     }
     times.extend(copy.has_moves().then_some(Timestamp(0)));
     times.extend(Taking::first_due(copy));
+    times.extend(copy.first_merge_due());
     times.sort_unstable();
     times.dedup();
     times

@@ -74,6 +74,8 @@ counters! {
     expiry_checks,
     /// Carts that this node read only because they had fallen due
     carts_swept,
+    /// Times that the sweep set out to finish a merge which had stopped halfway, and which no retry had found
+    merges_finished,
     /// Reads that this node made for a removal that made none, to tell which lines keep their details
     looks,
     /// Writes that went without such a read, because it was late or reached no owner

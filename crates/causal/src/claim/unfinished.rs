@@ -1,9 +1,13 @@
-//! What a checkout needs to know of the merges out of its cart.
+//! What a checkout or the sweep needs to know of the merges out of a cart.
 
-use super::{CLAIMS, Entry, claims_in};
+use super::{CLAIMS, Claim, Entry, claims_in};
 use crate::encoding::{Malformed, put, take};
 use crate::graft::images;
-use crate::{Dots, Row, Span, Terms};
+use crate::{Dots, Row, Span, Terms, Timestamp};
+
+/// For so many milliseconds a merge is left to its client's retries. The records of checkouts last longer, so a copy that the
+/// shopper has bought by then is known to have arrived.
+const LEFT_TO_RETRIES: u64 = 60_000;
 
 /// A merge that may have given its lines to another cart, and has yet to end them here. Anybody may [finish](super::Attempt::finishes) it.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -13,6 +17,8 @@ pub struct Unfinished {
     /// They name no `items`, since the claim has the dots.
     pub terms: Terms,
     pub(super) request: u64,
+    /// The dots of its graft, as dead.
+    brought: Row,
 }
 
 impl Row {
@@ -32,11 +38,26 @@ impl Row {
 
     /// The merges of those dots, but for any whose claim does not name its cart.
     pub fn unfinished_merges(&self) -> Vec<Unfinished> {
-        let mut all = Vec::from_iter(gone_ahead(self).filter_map(|it| it.unfinished));
-        // The next attempt for a cart settles all of its claims.
-        all.sort_by(|a, b| a.cart.cmp(&b.cart));
-        all.dedup_by(|a, b| a.cart == b.cart);
-        all
+        one_for_each_cart(gone_ahead(self))
+    }
+
+    /// Whether any merge out of this cart is under way or has stopped. Most rows pay one comparison for this.
+    #[inline]
+    pub fn has_claims(&self) -> bool {
+        self.last_field() >= Some(CLAIMS) && self.has_line(CLAIMS)
+    }
+
+    /// When the sweep is first to finish one of its merges.
+    pub fn first_merge_due(&self) -> Option<Timestamp> {
+        let claims = self.has_claims().then(|| claims_in(self))?;
+        claims.filter_map(|it| it.falls_due()).min()
+    }
+
+    /// The dots of the claims that have fallen due by `now`, as dead, and those of their merges that may have gone ahead.
+    pub fn overdue_merges(&self, now: Timestamp) -> (Self, Vec<Unfinished>) {
+        let is_due = |it: &Entry| it.falls_due().is_some_and(|due| due < now);
+        let claims = Self::killing(claims_in(self).filter(is_due).map(|it| it.dot));
+        (claims, one_for_each_cart(gone_ahead(self).filter(is_due)))
     }
 
     /// The runs of `lines` of which a merge has moved any part out of this cart, as dead. `key` is the cart's.
@@ -52,8 +73,29 @@ impl Row {
 
     /// Whether this delta only replaces a merge's claim, which no client can see.
     pub fn is_only_a_claim(&self) -> bool {
-        self.has_line(CLAIMS) && self.labels.iter().all(|it| it.field == CLAIMS)
+        self.has_claims() && self.labels.iter().all(|it| it.field == CLAIMS)
     }
+}
+
+impl Entry {
+    fn falls_due(&self) -> Option<Timestamp> {
+        let due = Timestamp(self.began.0.saturating_add(LEFT_TO_RETRIES));
+        self.unfinished.is_some().then_some(due)
+    }
+}
+
+/// The next attempt for a cart settles all of its claims.
+fn one_for_each_cart(claims: impl Iterator<Item = Entry>) -> Vec<Unfinished> {
+    let mut all = Vec::from_iter(claims.filter_map(|it| it.unfinished));
+    all.sort_by(|a, b| a.cart.cmp(&b.cart));
+    all.dedup_by(|next, kept| {
+        let is_same = next.cart == kept.cart;
+        if is_same {
+            kept.brought = kept.brought.merge(&next.brought);
+        }
+        is_same
+    });
+    all
 }
 
 fn gone_ahead(guest: &Row) -> impl Iterator<Item = Entry> {
@@ -63,6 +105,11 @@ fn gone_ahead(guest: &Row) -> impl Iterator<Item = Entry> {
 
 /// `unfinished = takes_larger:1 (length cart) (length plain)*`
 impl Unfinished {
+    /// Whether the other cart shows any of its lines.
+    pub fn has_brought_any_of(&self, cart: &Row) -> bool {
+        cart.live_spans().any(|it| self.brought.has_seen_any(it))
+    }
+
     pub(super) fn encode(cart: &[u8], terms: &Terms, lines: &Row, out: &mut Vec<u8>) {
         out.push(terms.takes_larger.into());
         let plain = terms.plain.iter().filter(|it| lines.has_line(it));
@@ -72,7 +119,7 @@ impl Unfinished {
         }
     }
 
-    pub(super) fn decode(mut bytes: &[u8], request: u64) -> Result<Self, Malformed> {
+    pub(super) fn decode(mut bytes: &[u8], claim: &Claim) -> Result<Self, Malformed> {
         let takes_larger = *bytes.split_off_first().ok_or(Malformed)? != 0;
         let mut parts = Vec::new();
         while !bytes.is_empty() {
@@ -88,7 +135,8 @@ impl Unfinished {
         Ok(Self {
             cart: cart.to_vec(),
             terms,
-            request,
+            request: claim.request,
+            brought: claim.brought.clone(),
         })
     }
 }

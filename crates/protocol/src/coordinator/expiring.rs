@@ -107,7 +107,14 @@ impl Expiries {
         }
     }
 
-    /// Goes on after a sweep's read, or a write that readers wait for.
+    /// Gives the cart's key, if this was a sweep's read.
+    pub fn end_sweep(&mut self, ticket: Ticket) -> Option<Key> {
+        let key = self.sweeps.remove(&ticket)?;
+        self.swept_keys.remove(&key);
+        Some(key)
+    }
+
+    /// Goes on after a write that readers wait for.
     pub fn take_reply(
         &mut self,
         local: &mut Local,
@@ -116,9 +123,6 @@ impl Expiries {
         ticket: Ticket,
         reply: Option<Reply>,
     ) {
-        if let Some(key) = self.sweeps.remove(&ticket) {
-            self.swept_keys.remove(&key);
-        }
         let Some(held) = self.saving.remove(&ticket) else {
             return;
         };

@@ -6,6 +6,7 @@ mod busy_keys;
 mod causes;
 mod convoy;
 mod expiring;
+mod finishing;
 mod hold;
 mod leased_read;
 mod looking;
@@ -24,6 +25,7 @@ use cartwheel_ring::{Key, NodeId};
 pub use self::basis::{Basis, InTurn};
 use self::busy_keys::BusyKeys;
 use self::expiring::Expiries;
+use self::finishing::Finishers;
 use self::hold::Holding;
 use self::looking::Looks;
 use self::readers::{Asker, ReadConvoys, Readers};
@@ -88,6 +90,7 @@ struct Desk {
     repairs: ReadRepairs,
     size_checks: SizeChecks,
     expiries: Expiries,
+    finishers: Finishers,
     recounts: Recounts,
     looks: Looks,
     unheard: Unheard,
@@ -273,6 +276,9 @@ impl Coordinator {
                 UnderWay::Write(Writing::new(local, id, convoy).into())
             });
         }
+        while let Some((ticket, request)) = self.desk.finishers.arriving.pop() {
+            self.start(local, ticket, request, local.now);
+        }
         let desk = &self.desk;
         if !local.own_replies.is_empty()
             || !desk.recounts.arriving.is_empty()
@@ -388,6 +394,12 @@ impl Desk {
             self.recounts.take_reply(local, ticket, reply);
         } else if self.looks.awaits(ticket) {
             (self.looks).take_reply(local, &mut self.write_convoys, ticket, reply);
+        } else if self.finishers.awaits(ticket) {
+            self.finishers.take_reply(local, ticket, reply);
+        } else if let Some(key) = self.expiries.end_sweep(ticket) {
+            if let Some(Reply::Found(found)) = reply {
+                self.finishers.begin(local, key, &found);
+            }
         } else {
             let (convoys, checks) = (&mut self.read_convoys, &mut self.size_checks);
             (self.expiries).take_reply(local, convoys, checks, ticket, reply);

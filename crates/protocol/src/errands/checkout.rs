@@ -12,7 +12,8 @@
 //! | A checkout whose request sorts first | Cedes |
 //! | Any other checkout | Waits for it to cede, which it does not if it has been answered |
 //!
-//! A retry cedes nothing, since its first attempt may have been answered. If it has a rival, it says that it is degraded.
+//! A retry cedes nothing, since its first attempt may have been answered. If it has a rival, it says that it is degraded. It also
+//! [seals](Taking::sealing) the record, so that whoever gets a line which the first attempt cedes later is told the same.
 //!
 //! A merge that has stopped halfway may have given the lines to the other cart. So a checkout first finishes it.
 
@@ -23,13 +24,18 @@ use cartwheel_causal::{
     Change, Field, Row, TAKINGS_FIELD, Taking, Timestamp, details_of, makes_a_key,
 };
 
-use super::merge::{Door, Inexact, Merge, majority};
+use super::merge::{self, Inexact, Merge, majority};
 use super::take::removal;
 use crate::{Edit, Evidence, Found, InTurn, Level, Read, Refusal, Reply, Request, Saved, Write};
 
 /// How long a checkout waits for a rival, which may have stopped for good, and how long between its reads.
 const PATIENCE: Duration = Duration::from_millis(750);
 const PAUSE: Duration = Duration::from_millis(20);
+
+/// A checkout's way to its node.
+pub trait Door: merge::Door {
+    fn pause(&self, time: Duration) -> impl Future<Output = ()>;
+}
 
 /// A checked request to take all that a cart has.
 pub struct Checkout {
@@ -91,7 +97,7 @@ impl Checkout {
         door: &D,
         random: u64,
     ) -> Result<Taken<D::Permit>, D::Failure> {
-        let (mut taken, mut record) = self.take(door, self.w, random).await?;
+        let (mut taken, mut record) = self.take(door, false, random).await?;
         loop {
             let found = &taken.found;
             if door.level() < Level::V13 || found.degraded || found.decoded.key_type().is_none() {
@@ -101,7 +107,7 @@ impl Checkout {
             if record.is_on_majority {
                 return self.read_back(door, record).await;
             }
-            (taken, _) = self.take(door, Some(majority(door)), random).await?;
+            (taken, _) = self.take(door, true, random).await?;
             record.is_on_majority = true;
         }
     }
@@ -115,13 +121,14 @@ impl Checkout {
         door.read_guest(read, None).await
     }
 
-    /// Reads the cart, and in its turn removes what it has read.
+    /// Reads the cart, and in its turn removes what it has read. If it does so `again`, that is to save its record on a majority.
     async fn take<D: Door>(
         &self,
         door: &D,
-        w: Option<usize>,
+        again: bool,
         job: u64,
     ) -> Result<(Taken<D::Permit>, Record), D::Failure> {
+        let w = again.then(|| majority(door)).or(self.w);
         let (key, mut cart) = (&self.read.key, self.read(door).await?);
         let (mut times_overtaken, mut patience) = (0, Patience::default());
         // Whether the merges that it has finished, if it has come to that, took all their lines.
@@ -153,18 +160,22 @@ impl Checkout {
                 if is_refused {
                     return Err(Inexact::Overtaken.into());
                 } else if !patience.lasts(door).await {
-                    have_merges_ended = Some(Merge::finish(door, key, stopped, job).await);
+                    let outcome = Merge::finish(door, key, stopped, job).await;
+                    have_merges_ended = Some(matches!(outcome, Ok(true)));
                 }
                 cart = self.read(door).await?;
                 continue;
             }
-            let (lines, write) = removal(
+            let (lines, mut write) = removal(
                 key.clone(),
                 &found,
                 &self.request,
                 door.timestamp(),
                 door.level(),
             );
+            if let (Edit::Cart(changes), false) = (&mut write.edit, again || found.degraded) {
+                changes.extend(Taking::sealing(&found.decoded, &self.request));
+            }
             let write = Write {
                 w,
                 turn,
@@ -211,7 +222,9 @@ impl Checkout {
     async fn read_back<D: Door>(
         &self,
         door: &D,
-        Record { token, dots, .. }: Record,
+        Record {
+            mut token, dots, ..
+        }: Record,
     ) -> Result<Taken<D::Permit>, D::Failure> {
         let (key, mut patience) = (&self.read.key, Patience::default());
         let mut may_wait = true;
@@ -248,7 +261,9 @@ impl Checkout {
                         w: Some(majority(door)),
                         ..Write::of(key.clone(), Edit::Cart(changes))
                     };
-                    found.degraded |= door.write(write).await?.degraded;
+                    let saved = door.write(write).await?;
+                    found.degraded |= saved.degraded;
+                    token = token.merge(&saved.token);
                 }
             }
             found.decoded = lines.into();

@@ -7,10 +7,8 @@
 //! Both carts are held (`holds.rs`) for the last read and the writes that follow from it, so no edit in this data center comes between.
 //! The shopper's deadline can, and `remainder.rs` makes up for that.
 
-use std::time::Duration;
-
 use cartwheel_causal::{
-    Attempt, Change, Context, KeyType, Receiver, Row, Sign, Step, Terms, Timestamp, Unfinished,
+    Attempt, Change, Context, KeyType, Receiver, Row, Step, Terms, Timestamp, Unfinished,
 };
 use cartwheel_ring::Key;
 
@@ -70,7 +68,6 @@ pub trait Door {
     fn replicas(&self) -> usize;
     fn max_cart_bytes(&self) -> usize;
     fn timestamp(&self) -> Timestamp;
-    fn pause(&self, time: Duration) -> impl Future<Output = ()>;
 
     /// With room for so many `bytes`, if they are known.
     fn read_guest(
@@ -134,25 +131,38 @@ struct Move<Permit> {
     remainder: Option<Box<Remainder>>,
     clearing: Option<Write>,
     leaves_claimed_lines: bool,
+    /// A merge out of the shopper's cart and into the guest's, which may have brought some of these lines.
+    opposite: Option<Unfinished>,
     _permit: Permit,
 }
 
 impl Merge {
     pub async fn run<D: Door>(&self, door: &D, random: u64) -> Result<Merged, D::Failure> {
-        self.run_as(door, self.begin(door, random), random).await
+        let (mut attempt, mut holds) = (self.begin(door, random), Holds::new(random));
+        let mut planned = self.claim(door, &mut holds, &mut attempt).await;
+        // An opposite merge that has stopped leaves lines in both carts, and this one would put the two copies in one.
+        if let Ok(Move { opposite, .. }) = &mut planned
+            && let Some(opposite) = opposite.take()
+        {
+            drop(planned);
+            holds.release(door).await;
+            _ = Self::finish(door, &self.cart, vec![opposite], random).await;
+            planned = self.claim(door, &mut holds, &mut attempt).await;
+        }
+        self.carry_out(door, holds, attempt, planned).await
     }
 
     /// Moves what these merges have claimed of a guest's lines. Says whether they all have left it, and for certain.
-    pub(super) async fn finish(
-        door: &impl Door,
+    pub(crate) async fn finish<D: Door>(
+        door: &D,
         guest: &Key,
         stopped: Vec<Unfinished>,
         mut random: u64,
-    ) -> bool {
+    ) -> Result<bool, D::Failure> {
         let mut have_all_left = true;
         for unfinished in stopped {
             let Some(cart) = Key::from_bytes(&unfinished.cart) else {
-                return false;
+                return Ok(false);
             };
             let merge = Self {
                 cart,
@@ -166,10 +176,12 @@ impl Merge {
             random = random.rotate_left(17);
             let mut attempt = merge.begin(door, random);
             attempt.finishes(&unfinished);
-            let merged = merge.run_as(door, attempt, random).await;
-            have_all_left &= merged.is_ok_and(|it| !it.degraded && !it.has_left_lines);
+            let mut holds = Holds::new(random);
+            let planned = merge.claim(door, &mut holds, &mut attempt).await;
+            let merged = merge.carry_out(door, holds, attempt, planned).await?;
+            have_all_left &= !merged.degraded && !merged.has_left_lines;
         }
-        have_all_left
+        Ok(have_all_left)
     }
 
     fn begin(&self, door: &impl Door, random: u64) -> Attempt {
@@ -183,36 +195,37 @@ impl Merge {
         attempt.sends_every_line = door.level() >= Level::V13;
         attempt.known_ended = self.after.ended();
         attempt.names_its_cart = door.level() >= Level::V13;
+        attempt.began = door.timestamp();
         attempt
     }
 
-    async fn run_as<D: Door>(
+    async fn carry_out<D: Door>(
         &self,
         door: &D,
+        mut holds: Holds,
         attempt: Attempt,
-        job: u64,
+        planned: Result<Move<D::Permit>, D::Failure>,
     ) -> Result<Merged, D::Failure> {
-        let mut holds = Holds::new(job);
-        let outcome = self.attempt(door, &mut holds, attempt).await;
+        let has_failed_early = planned.is_err();
+        let outcome = match planned {
+            Ok(planned) => (self.save(door, &mut holds, planned, attempt.is_degraded)).await,
+            Err(failure) => Err(failure),
+        };
         holds.release(door).await;
+        if has_failed_early {
+            // If this fails too, the claim stays until the merge is finished.
+            _ = (self.save_claim(door, &mut holds, attempt.withdrawal(), false)).await;
+        }
         outcome
     }
 
-    async fn attempt<D: Door>(
+    async fn save<D: Door>(
         &self,
         door: &D,
         holds: &mut Holds,
-        mut attempt: Attempt,
+        planned: Move<D::Permit>,
+        degraded: bool,
     ) -> Result<Merged, D::Failure> {
-        let planned = match self.claim(door, holds, &mut attempt).await {
-            Ok(planned) => planned,
-            Err(failure) => {
-                holds.release(door).await;
-                // If this fails too, the claim stays until the merge is repeated.
-                _ = (self.save_claim(door, holds, attempt.withdrawal(), false)).await;
-                return Err(failure);
-            }
-        };
         let grafting = |delta: Row| {
             let changes = [Change::Graft(delta.into())].into_iter();
             let edit = Edit::Cart(changes.chain(planned.stamp.clone()).collect());
@@ -224,7 +237,7 @@ impl Merge {
         };
         let mut merged = Merged {
             saved: None,
-            degraded: attempt.is_degraded,
+            degraded,
             has_left_lines: planned.leaves_claimed_lines,
         };
         if !planned.graft.is_empty() {
@@ -350,13 +363,13 @@ impl Merge {
                         && !attempt.is_degraded
                         && let Some(clocks) = moment.clocks
                     {
-                        // The flags keep a renewal that it has not read from taking a later add, even if no review follows.
-                        let moved = Attempt::lines_ended_by(guest, &clearing);
-                        let flags = Sign::Flag.on(&expiry::dots_of_lines(&moved));
                         let dropped = cartwheel_expiry::after_a_login(&after, clocks.latest);
-                        clearing = clearing.merge(&dropped).merge(&flags);
+                        clearing = clearing.merge(&dropped);
                     }
+                    let opposite = (shopper.iter().flat_map(|it| it.decoded.unfinished_merges()))
+                        .find(|it| it.cart == self.guest.as_bytes());
                     return Ok(Move {
+                        opposite: opposite.filter(|it| it.has_brought_any_of(guest)),
                         leaves_claimed_lines: attempt.claims_any_of(&left)
                             || attempt.has_left_any_of(&left, &stored),
                         graft,

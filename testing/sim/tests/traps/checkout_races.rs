@@ -397,3 +397,48 @@ fn a_checkout_beside_a_merge_and_a_clear_says_that_it_is_degraded() {
     );
     assert!(taking.finish().unwrap().found.degraded);
 }
+
+/// An attempt stalls at any point, which may be just as it cedes. Its rival and its retry end meanwhile, and one more checkout follows.
+#[test]
+fn a_line_that_a_retry_has_sold_goes_to_nobody_else_who_is_not_told_degraded() {
+    let (mut shop, mut returned) = (Shop::open(), 0);
+    let clean = |found: &Found| found.decoded.quantity(b"mug") * u64::from(!found.degraded);
+    for (rival, steps) in [
+        (None, STEPS),
+        (Some(1), CHECKOUT_STEPS),
+        (Some(9), CHECKOUT_STEPS),
+    ] {
+        for [i, j, k] in schedules([CHECKOUT_STEPS, steps, CHECKOUT_STEPS + 1]) {
+            let keys = shop.carts();
+            let [order, other, next] = [7, rival.unwrap_or(1), 20].map(|it| checkout(&keys[0], it));
+            let login = merge(&keys, Terms::default());
+            let mut sales = {
+                let cluster = &RefCell::new(&mut shop.cluster);
+                let [mut a, mut b, c] = shop.hosts.map(|host| Door::new(cluster, host));
+                (a.is_behind, b.is_behind) = (true, rival.is_some());
+                let mut first = Errand::new(order.run(&a, shop.races << 40));
+                let mut second = Errand::new(async {
+                    match rival {
+                        Some(_) => Ok(clean(&other.run(&b, shop.races << 24).await?.found)),
+                        None => login.run(&b, shop.races << 24).await.map(|_| 0),
+                    }
+                });
+                first.advance(i);
+                second.advance(j);
+                first.advance(k);
+                let rivals = second.finish().unwrap();
+                let retry = Errand::new(order.run(&c, shop.races << 32)).finish();
+                first.finish();
+                rivals + clean(&retry.unwrap().found)
+            };
+            let last = shop.check_out(0, &next);
+            returned += u64::from(sales > 0 && last.decoded.has_line(b"mug"));
+            sales += clean(&last)
+                + read(&mut shop.cluster, 0, &keys[1])
+                    .decoded
+                    .quantity(b"mug");
+            assert!(sales <= 4, "{rival:?} {:?}", [i, j, k]);
+        }
+    }
+    assert!(returned > 0);
+}

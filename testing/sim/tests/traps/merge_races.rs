@@ -7,6 +7,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use cartwheel_causal::{Change, Row, Terms, Timestamp};
+use cartwheel_protocol::errands::checkout;
 use cartwheel_protocol::errands::merge::{self, Inexact, Merge, Merged};
 use cartwheel_protocol::{
     Deadline, Edit, Evidence, Found, InTurn, Level, Read, Refusal, Reply, Request, Saved, Write,
@@ -91,6 +92,12 @@ impl<'a, T> Errand<'a, T> {
     }
 }
 
+impl checkout::Door for Door<'_, '_> {
+    async fn pause(&self, time: Duration) {
+        self.cluster.borrow_mut().run_for(time);
+    }
+}
+
 impl merge::Door for Door<'_, '_> {
     type Failure = Refused;
     type Permit = ();
@@ -122,10 +129,6 @@ impl merge::Door for Door<'_, '_> {
         let mut cluster = self.cluster.borrow_mut();
         cluster.node(self.host)?;
         cluster.ask_unrecorded(self.host, request)
-    }
-
-    async fn pause(&self, time: Duration) {
-        self.cluster.borrow_mut().run_for(time);
     }
 
     async fn read_guest(&self, read: Read, _: Option<usize>) -> Result<(Found, ()), Refused> {
@@ -493,6 +496,34 @@ fn merges_on_other_terms_move_a_line_once() {
         let mugs: u64 = units(&mut cluster, b"mug").iter().sum();
         assert!(mugs <= 4, "the mugs are in both carts");
     }
+}
+
+/// The guest's mugs have come from another cart, under dots that do not begin their lane.
+#[test]
+fn the_next_cart_after_a_login_keeps_its_deadline() {
+    let (mut cluster, [a, ..]) = nine_at(Level::NEWEST, &cart(GUEST));
+    cluster.run_for(seconds(2));
+    let mut first = login(Terms::default());
+    (first.guest, first.cart) = (cart("later"), cart(GUEST));
+    first.terms.items = Some([b"mug"[..].into()].into());
+    for item in ["hat", "mug"] {
+        save(&mut cluster, a, cart("later"), None, adding(item, 2));
+    }
+    for merge in [first, login(Terms::default())] {
+        run(&mut cluster, a, &merge).unwrap();
+    }
+    cluster.run_for(seconds(1));
+    save(&mut cluster, a, cart(GUEST), None, adding("mug", 1));
+    let seen = read(&mut cluster, a, GUEST);
+    let deadline = (seen.moment).assigning(Deadline::after(seconds(10), seen.moment.clocks));
+    save(&mut cluster, a, cart(GUEST), Some(&seen), deadline);
+    cluster.run_for(seconds(1));
+    save(&mut cluster, a, cart(GUEST), None, adding("pen", 1));
+    let found = read(&mut cluster, a, GUEST);
+    begin(&mut cluster, a, removal(GUEST, &found));
+    assert_eq!(shown(&mut cluster, a, GUEST), "1 pen");
+    cluster.run_for(seconds(15));
+    assert_eq!(shown(&mut cluster, a, GUEST), "");
 }
 
 /// Before each of the merge's requests, the guest adds two mugs and takes one off.

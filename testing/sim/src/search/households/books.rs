@@ -227,6 +227,13 @@ impl Books {
             if add.tries.len() > 1 && one.is_degraded && matches!(entry.wish, Wish::Take { .. }) {
                 causes.push(Fate::Excused);
             }
+            // A retry in a split may take a unit that was added after the first attempt, and that too returns to the cart.
+            let is_earlier = |it: &Try| it.end <= add.began && (it.is_degraded || one.is_degraded);
+            if one.answer.iter().flatten().any(|it| *it == unit)
+                && entry.tries.iter().any(is_earlier)
+            {
+                causes.push(Fate::Excused);
+            }
             for &(rival, other) in &removers[..index] {
                 let is_split = one.is_degraded || other.is_degraded;
                 if is_split || entry.is_open(one, other.start) && rival.is_open(other, one.start) {

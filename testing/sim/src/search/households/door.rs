@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use cartwheel_causal::{Row, Terms, Timestamp};
+use cartwheel_protocol::errands::checkout;
 use cartwheel_protocol::errands::merge::{self, Inexact};
 use cartwheel_protocol::{
     Deadline, Edit, Evidence, Found, Level, Read, Refusal, Reply, Request, Saved, Time, Write,
@@ -107,6 +108,12 @@ impl Door {
     }
 }
 
+impl checkout::Door for Door {
+    async fn pause(&self, time: Duration) {
+        self.link.sleep(time).await;
+    }
+}
+
 /// As over HTTP, where a connection's earlier writes count for nothing, and with no limit on memory.
 impl merge::Door for Door {
     type Failure = Failure;
@@ -128,10 +135,6 @@ impl merge::Door for Door {
 
     fn timestamp(&self) -> Timestamp {
         Timestamp(self.clocks.get().1.as_millis() as u64)
-    }
-
-    async fn pause(&self, time: Duration) {
-        self.link.sleep(time).await;
     }
 
     async fn read_guest(&self, read: Read, _: Option<usize>) -> Result<(Found, ()), Failure> {

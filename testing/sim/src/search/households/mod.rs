@@ -25,8 +25,8 @@ use door::{Door, Failure};
 
 /// A retry is promised to count once for two minutes.
 const RETRIES_FOR: Duration = seconds(90);
-/// For the sweep to put back what only some attempts at a checkout took.
-const SWEEPS: Duration = seconds(60);
+/// For the sweep to finish any merge that has stopped, which it leaves alone for a minute.
+const SWEEPS: Duration = seconds(90);
 
 #[derive(Clone)]
 pub(super) struct Household {

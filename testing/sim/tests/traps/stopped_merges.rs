@@ -1,0 +1,131 @@
+//! The sweep finishes a merge that has stopped halfway, and that no retry has found.
+
+use std::cell::RefCell;
+
+use cartwheel_causal::{Change, STRING_FIELD, Terms};
+use cartwheel_protocol::Read;
+use cartwheel_protocol::errands::checkout::Checkout;
+use cartwheel_sim::{Cluster, Host, cart, seconds};
+
+use crate::merge_races::{Door, Errand, STEPS, login, run};
+use crate::merges::{save, shown};
+use crate::{neighbours, nine};
+
+const GUEST: &str = "guest";
+const ADA: &str = "ada";
+
+fn add(cluster: &mut Cluster, host: Host, key: &str, item: &str, quantity: u32) {
+    let field = item.as_bytes().into();
+    let change = Change::Add { field, quantity };
+    save(cluster, host, cart(key), None, change);
+}
+
+fn cluster() -> (Cluster, [Host; 3]) {
+    let (mut cluster, owners) = nine(&cart(GUEST));
+    cluster.run_for(seconds(2));
+    (cluster, owners)
+}
+
+/// Lets a login make so many requests, and no more.
+fn stop(cluster: &mut Cluster, host: Host, terms: Terms, steps: usize) {
+    let (cluster, mut merge) = (&RefCell::new(cluster), login(terms));
+    merge.strict = false;
+    Errand::new(merge.run(&Door::new(cluster, host), 7 << 40)).advance(steps);
+}
+
+/// Gives the two carts once the sweep has nothing more to do.
+fn in_the_end(cluster: &mut Cluster) -> [String; 2] {
+    cluster.heal();
+    cluster.run_for(seconds(90));
+    let swept = cluster.counters().get("carts_swept");
+    cluster.run_for(seconds(90));
+    assert_eq!(cluster.counters().get("carts_swept"), swept);
+    [GUEST, ADA].map(|key| shown(cluster, 0, key))
+}
+
+#[test]
+fn a_merge_that_is_never_retried_ends_whole_or_not_at_all() {
+    for (steps, takes_larger) in (0..STEPS).flat_map(|it| [(it, false), (it, true)]) {
+        let (mut cluster, [a, ..]) = cluster();
+        add(&mut cluster, a, GUEST, "mug", 4);
+        add(&mut cluster, a, ADA, "mug", 1);
+        let terms = Terms {
+            takes_larger,
+            ..Terms::default()
+        };
+        stop(&mut cluster, a, terms, steps);
+        add(&mut cluster, a, GUEST, "pen", 1);
+        let due = match (steps, takes_larger) {
+            (..4, _) => ["4 mug, 1 pen", "1 mug"],
+            (_, false) => ["1 pen", "5 mug"],
+            (_, true) => ["1 pen", "4 mug"],
+        };
+        assert_eq!(in_the_end(&mut cluster), due, "{steps}");
+    }
+}
+
+/// Only the small side has the mugs, so the retry has nothing to move.
+#[test]
+fn a_merge_that_stopped_beyond_a_cut_is_finished_although_its_retry_missed_it() {
+    let (mut cluster, [a, _, c]) = cluster();
+    let [d, e] = neighbours(&cluster, c);
+    cluster.isolate(&[c, d, e]);
+    add(&mut cluster, c, GUEST, "mug", 4);
+    stop(&mut cluster, c, Terms::default(), STEPS - 1);
+    assert_eq!(
+        [GUEST, ADA].map(|key| shown(&mut cluster, c, key)),
+        ["4 mug"; 2]
+    );
+    run(&mut cluster, a, &login(Terms::default())).unwrap();
+    assert_eq!(in_the_end(&mut cluster), ["", "4 mug"]);
+}
+
+#[test]
+fn a_half_moved_line_that_the_shopper_has_bought_leaves_the_guest() {
+    let (mut cluster, [a, ..]) = cluster();
+    add(&mut cluster, a, GUEST, "mug", 4);
+    stop(&mut cluster, a, Terms::default(), STEPS - 1);
+    {
+        let (read, w, request) = (Read::of(cart(ADA)), None, [7; 16]);
+        let (cluster, order) = (&RefCell::new(&mut cluster), Checkout { read, w, request });
+        let door = Door::new(cluster, a);
+        let taken = Errand::new(order.run(&door, 8 << 40)).finish().unwrap();
+        assert_eq!(taken.found.decoded.quantity(b"mug"), 4);
+    }
+    assert_eq!(in_the_end(&mut cluster), ["", ""]);
+}
+
+#[test]
+fn a_merge_that_the_other_key_can_no_longer_take_is_given_up() {
+    let (mut cluster, [a, ..]) = cluster();
+    add(&mut cluster, a, GUEST, "mug", 4);
+    stop(&mut cluster, a, Terms::default(), 4);
+    let (field, value) = (STRING_FIELD.into(), "text".into());
+    save(
+        &mut cluster,
+        a,
+        cart(ADA),
+        None,
+        Change::Set { field, value },
+    );
+    assert_eq!(in_the_end(&mut cluster), ["4 mug", ""]);
+    let mut other = login(Terms::default());
+    other.cart = cart("bob");
+    run(&mut cluster, a, &other).unwrap();
+    assert_eq!(shown(&mut cluster, a, "bob"), "4 mug");
+}
+
+#[test]
+fn moving_half_moved_lines_back_does_not_double_them() {
+    let (mut cluster, [a, ..]) = cluster();
+    add(&mut cluster, a, GUEST, "mug", 4);
+    stop(&mut cluster, a, Terms::default(), STEPS - 1);
+    let mut back = login(Terms::default());
+    (back.cart, back.guest) = (cart(GUEST), cart(ADA));
+    run(&mut cluster, a, &back).unwrap();
+    assert_eq!(
+        [GUEST, ADA].map(|key| shown(&mut cluster, a, key)),
+        ["4 mug", ""]
+    );
+    assert_eq!(in_the_end(&mut cluster), ["4 mug", ""]);
+}
