@@ -98,6 +98,8 @@ class Shop:
         self.lines, self.deadlines, self.seen, self.done, self.ends = {k: {} for k in keys}, dict.fromkeys(keys), {}, {}, {}
         # The carts that a merge emptied while they had a deadline, and those of them that a merge has filled again.
         self.merged_away, self.merged_back = set(), set()
+        # For each line that `max` or `plain` has put behind the shopper's: her writes at the time, its quantity, and whether by `max`.
+        self.behind = {}
 
     def items(self, key):
         return {f: sum(writes.values()) for f, writes in self.lines[key].items()}
@@ -141,6 +143,11 @@ class Shop:
             lines[args[0]] = {name: args[1]} if args[1] else {}
         elif word == "remove":
             lines[args[0]] = {it: n for it, n in lines.get(args[0], {}).items() if it not in self.seen[args[1]].get(args[0], ())}
+            for it in (writes := lines[args[0]]):
+                if (it, args[0]) in self.behind:
+                    own, n, is_max = self.behind[it, args[0]]
+                    has = sum(writes[w] for w in own if w in writes)
+                    writes[it] = max(0, n - has) if is_max else 0 if has else n
         elif word == "rename":
             self.lines[key], self.deadlines[key], self.lines[args[0]] = {f: {name: n} for f, n in self.items(args[0]).items()}, self.deadlines[args[0]], {}
             self.merged_back |= {key} if args[0] in self.merged_back else set()
@@ -149,7 +156,9 @@ class Shop:
                 if f in args[1].get("items", f):
                     has = self.items(key).get(f, 0)
                     brought = max(0, n - has) if "quantities" in args[1] else 0 if has and f in args[1].get("plain", ()) else n
-                    lines.setdefault(f, {}).update({name: brought} if brought else {})
+                    if brought < n:
+                        self.behind[name, f] = set(lines[f]), n, "quantities" in args[1]
+                    lines.setdefault(f, {})[name] = brought
                     del self.lines[args[0]][f]
                     self.merged_back |= self.merged_away & {key}
             self.merged_away |= {args[0]} if self.deadlines[args[0]] and not self.lines[args[0]] else set()
