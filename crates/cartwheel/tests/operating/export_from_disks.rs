@@ -94,6 +94,8 @@ fn assert_exports_what_it_showed(cluster: &Path) -> Result<()> {
     for (space, nothing) in [("carts", json!([{}, null, null])), ("objects", json!([]))] {
         for (key, read) in expected[space].as_object().context("no such space")? {
             let shown = match space {
+                // Its merge missed the removal of the mugs, which builds up to 0.3.0 took back.
+                "carts" if key == "split" => json!([{"mug": "2", "pen": "1"}, null, null]),
                 "carts" => json!([read["redis"], read["details"], read["expires_at"]]),
                 _ => read.clone(),
             };
