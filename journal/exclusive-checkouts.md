@@ -3,7 +3,7 @@
 *2027-01-09. Status: current.*
 
 **Decision.** Merges keep their claims, and still graft before they end the guest's lines. A checkout saves its record on a majority, reads the cart back, and cedes any line that a merge or another checkout has.
-A claim that may go ahead names its cart and terms, so that a checkout can finish a merge that has stopped. The rules are in `protocol/src/errands/checkout.rs`.
+A claim that may go ahead names its cart and terms, so that a checkout or the sweep can finish a merge that has stopped. The rules are in `protocol/src/errands/checkout.rs`.
 
 ## The problem
 
@@ -36,6 +36,17 @@ Three cases say `degraded` and cede nothing. A retry that has a rival cannot kno
 - That to cede is to save a second record, since only what all of a request's records have is the request's. A hedged attempt could then cede a line that its twin had already sold, and the rival would answer as its only owner. A checkout now replaces its own record, and a rival counts any record that has the line.
 - That any record which has a line is a rival. One whose line was put back would have kept it from being sold for five minutes. A record that the checkout had read before it wrote now only makes it degraded.
 - That a merge could simply claim by item, and so never claim anew. A stopped one would then hold up every later merge of that key, and whoever finished it would take the next guest's lines.
+- That a retry with no rival may answer as the line's only owner. Independent testing by a model stalled an attempt just as it ceded. Its rival gave way too, the retry sold the line, and the late write then returned it for a second clean sale (1 schedule of 600).
+  A retry now saves a record of its own. The line still returns, but the next checkout says `degraded`. We did not let the late attempt adopt its twin's lines: what a request hides only ever shrinks, and that is why no answer can lack a line that is gone.
+- That stories in which each request ends before the next begins would test the ceding. They passed, and three planted bugs went unnoticed: the rival's write had always reached the checkout's home, which turned the checkout back. The stories now also run with a home that is behind.
+
+## Finishing a stopped merge
+
+At first only a checkout did that. In 2,000 random runs of households, one ended with a unit twice: an attempt had stopped on the small side of a cut, and its retry on the large side had found nothing to move. An unsettled claim would also have kept the shopper's key for good.
+So claims fall due after a minute, and the node that sweeps the cart runs the same errand as a client of itself (`coordinator/finishing.rs`). A second state machine for it would have repeated the merge's rules.
+A minute is less than the five for which a checkout's record lasts, so a copy that the shopper has bought by then counts as delivered. If she has removed hers instead, the guest's stays, as after any retry.
+
+On real nodes a merge the other way then showed a half-moved unit twice in one cart, for two seconds. It now first finishes the stopped one. Through a third cart that can still happen until the sweep comes.
 
 ## A guest that never rests
 
@@ -45,7 +56,10 @@ A claim that is saved in its turn now keeps the turn, so the guest's other write
 ## A renewal beside a login
 
 A merge whose node died left a racing renewal unreviewed, and that [took the next add](bug-requests-race-with-a-merge.md#a-node-that-dies-as-it-empties-the-cart). We expected to need someone to repeat the review.
-It took one line: a merge that empties the cart flags the lines that it moves, as a degraded removal does. A deadline that has not heard of a flag takes only the lines that it saw.
+Instead a merge that empties the cart leaves a flag, as a degraded removal does. A deadline that has not heard of a flag takes only the lines that it saw.
+
+We first flagged the moved lines. But a flag runs from the start of its lane, and a graft's dots need not. No later deadline could then list the flag, and each was lost with the lines that it had seen (`the_next_cart_after_a_login_keeps_its_deadline`).
+The flag is now on a dot that only counts logins. The next cart's first `EXPIRE` pays a read for it.
 
 ## Cost
 
@@ -53,4 +67,4 @@ Counted, and not timed. A checkout that gets a line makes one more read from a m
 
 ## Tests
 
-`testing/sim/tests/traps/checkout_races.rs` runs the real errands, request by request, in 660 interleavings of a checkout with a merge and 192 of two checkouts.
+`testing/sim/tests/traps/checkout_races.rs` runs the real errands, request by request, in 660 interleavings of a checkout with a merge and 192 of two checkouts, each with and without a home that is behind.
