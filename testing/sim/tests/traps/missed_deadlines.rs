@@ -238,16 +238,20 @@ fn add_through_an_owner_that_missed_a_checkout(level: Level) {
     assert_eq!(cluster.shows(a, &key), "1 pen");
 }
 
-/// Its node stops before it can flag that deadline, so only the add's own birth keeps it apart.
-#[test]
-fn an_add_through_an_owner_that_missed_a_checkout_takes_no_deadline_that_was_never_confirmed() {
+/// The first owner has checked a mug out, which the second has missed. The third has given the mug a deadline, and stopped before it
+/// could flag that. Gives what is left of a pen that is added through the second, and of a hat that follows it after a `gap`.
+fn add_beside_an_unconfirmed_deadline(has_first_got_it: bool, gap: Option<u64>) -> String {
     let key = cart("k");
     let (mut cluster, [a, b, c]) = nine(&key);
     cluster.save(a, &key, add("mug", 1));
     let read = cluster.read_time(c, &key);
     cluster.run_for(millis(100));
     cluster.hold(move |item| {
-        item.from != item.to && [a, c].contains(&item.from) && item.may_bring_write()
+        let is_let_through = has_first_got_it && (item.from, item.to) == (c, a);
+        item.from != item.to
+            && [a, c].contains(&item.from)
+            && (item.may_bring_write() || item.to == c)
+            && !is_let_through
     });
     let mut checkout = clear(read);
     checkout.w = 1;
@@ -255,11 +259,39 @@ fn an_add_through_an_owner_that_missed_a_checkout_takes_no_deadline_that_was_nev
     cluster.begin(c, &key, expire(read, Some(seconds(20))));
     cluster.run_for(millis(100));
     cluster.crash(c);
-    cluster.save(b, &key, add("pen", 1));
+    let pen = cluster.begin(b, &key, add("pen", 1));
+    if let Some(gap) = gap {
+        cluster.run_for(millis(gap));
+        cluster.save(b, &key, add("hat", 1));
+    }
+    cluster.wait(pen);
     cluster.release();
     cluster.restart(c);
     heal(&mut cluster);
-    assert_eq!(cluster.shows(a, &key), "1 pen");
+    cluster.shows(a, &key)
+}
+
+#[test]
+fn an_add_through_an_owner_that_missed_a_checkout_takes_no_deadline_that_was_never_confirmed() {
+    assert_eq!(add_beside_an_unconfirmed_deadline(false, None), "1 pen");
+}
+
+fn add_twice_beside_an_unconfirmed_deadline(has_first_got_it: bool) {
+    for gap in [0, 2, 6, 15] {
+        let left = add_beside_an_unconfirmed_deadline(has_first_got_it, Some(gap));
+        assert_eq!(left, "1 hat, 1 pen", "after {gap} ms");
+    }
+}
+
+/// Neither add's nodes have the deadline, so only its birth can save the hat.
+#[test]
+fn an_add_that_copied_a_wrong_birth_is_amended_with_the_one_that_gave_it() {
+    add_twice_beside_an_unconfirmed_deadline(false);
+}
+
+#[test]
+fn an_amendment_that_finds_the_emptied_carts_deadline_saves_the_adds_that_copied_its_birth() {
+    add_twice_beside_an_unconfirmed_deadline(true);
 }
 
 #[test]
