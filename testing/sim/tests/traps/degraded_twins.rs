@@ -112,6 +112,20 @@ fn a_degraded_context_has_the_receipts_that_two_owners_showed() {
     cluster.finish();
 }
 
+/// The same for a cart, whose context has no other reason to carry them.
+#[test]
+fn a_degraded_context_of_a_cart_has_the_receipts_that_two_owners_showed() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.isolate(&[C]);
+    cluster.save(A, &key, add_once("mug"));
+    cluster.save(C, &key, on_one_node(add_once("mug")));
+    cluster.run_for(seconds(3));
+    let seen = cluster.read_with(B, &key, of_owners(3));
+    cluster.save(C, &key, on_one_node(remove(seen, "mug")));
+    assert_eq!(cluster.shows(C, &key), "nothing (degraded)");
+    cluster.finish();
+}
+
 /// A stand-in misses every other add, so it asks the owner for its row. Then the stand-ins alone reach the owner that has the retry.
 #[test]
 fn a_stand_in_hands_over_no_attempt_of_a_hot_cart_without_its_receipt() {

@@ -19,6 +19,14 @@ fn edit_across_a_cut(cluster: &mut Cluster, cut_off: &[Host], w: u8, via: Host) 
     cluster.save(via, &key, set(updated, "pen", 7));
 }
 
+fn strict_read() -> Request {
+    Request::Read(Read {
+        r: 2,
+        strict: true,
+        ..Read::default()
+    })
+}
+
 /// Much of the larger cluster has yet to notice the cut.
 #[test]
 fn an_edit_with_an_updated_context_does_not_show_before_a_degraded_write_that_removed_nothing() {
@@ -67,18 +75,13 @@ fn a_strict_read_that_waits_across_a_heal_shows_no_edit_before_its_cause() {
         swap.changes.push(Change::Add("pen".into(), 1));
         let updated = cluster.save(c, &key, swap);
         cluster.save(a, &key, set(updated, "pen", 7));
-        let strict = Request::Read(Read {
-            r: 2,
-            strict: true,
-            ..Read::default()
-        });
         let mut reads = Vec::new();
         for step in 0..60 {
             if millis(25 * step) == wait {
                 cluster.mend_all();
             }
             let readers = [a, b].into_iter().chain(neighbours(&cluster, a));
-            reads.extend(readers.map(|host| cluster.submit(host, &key, strict.clone())));
+            reads.extend(readers.map(|host| cluster.submit(host, &key, strict_read())));
             cluster.run_for(millis(25));
         }
         for read in reads {
@@ -87,6 +90,31 @@ fn a_strict_read_that_waits_across_a_heal_shows_no_edit_before_its_cause() {
         }
         cluster.finish();
     }
+}
+
+/// By the time that the reader hears from the request's nodes, they have handed it to the owners and hold nothing.
+#[test]
+fn a_read_whose_answers_are_older_than_the_heal_asks_again() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let (a, strangers) = (cluster.owners(&key)[0], cluster.strangers(&key));
+    let (cut_off, reader) = (&strangers[..2], strangers[2]);
+    edit_across_a_cut(&mut cluster, cut_off, 2, a);
+    cluster.hold(move |item| item.to == reader && item.answers_read());
+    let read = cluster.submit(reader, &key, strict_read());
+    cluster.run_for(millis(200));
+    let early_answers = cluster.take_held();
+    cluster.mend_all();
+    cluster.cut(cut_off, &[reader]);
+    cluster.cut(&[reader], cut_off);
+    cluster.run_for(seconds(10));
+    cluster.mend_all();
+    cluster.run_for(seconds(3));
+    cluster.take_held();
+    early_answers.into_iter().for_each(|it| cluster.deliver(it));
+    cluster.run_for(millis(500));
+    cluster.release();
+    cluster.wait(read);
+    assert_eq!(cluster.says(read), "5 mug, 7 pen");
 }
 
 /// C misses the swap, and gets an edit of the pen that the swap added. It can show neither half of the swap without the other.
