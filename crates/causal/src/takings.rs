@@ -1,8 +1,10 @@
 //! What a checkout has taken out of a cart. The cart keeps that for a while, so that a retry is given the same lines.
 //!
 //! ```text
-//! taking = tag until:8 request:16 row
+//! taking = tag until:8 request:16 [length (lane start units)*] row
 //! ```
+//!
+//! One that hides its lines lists their dots in front of them, since each read and write of the cart needs those.
 //!
 //! A taking is a value in a reserved field. No context has its dot, so no client's write ends it. The sweep does, or a later checkout.
 //!
@@ -13,11 +15,12 @@
 //!
 //! Below level 13 a checkout ends its lines at once, and the sweep [puts the rest back](Taking::putting_back) under new dots.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
 
+use crate::encoding::{put, take};
 use crate::moves::{among, meet};
 use crate::{Assignment, Change, Dot, MOVES_FIELD, Plan, Row, Span, TAKINGS_FIELD, Timestamp};
-use crate::{details_of, is_item};
+use crate::{Dots, Lane, details_of, is_item};
 
 /// A retry may come after two minutes, and then take a while.
 const KEPT_FOR_MS: u64 = 300_000;
@@ -37,6 +40,8 @@ pub struct Taking<'a> {
     until: Timestamp,
     /// A hash of the idempotency key.
     request: &'a [u8; 16],
+    /// Empty unless it hides.
+    listed: &'a [u8],
     lines: &'a [u8],
     /// Its write has left the lines live.
     hides: bool,
@@ -89,7 +94,19 @@ impl<'a> Taking<'a> {
 
     /// The dots of its lines, as dead.
     fn taken(&self) -> Row {
-        Row::killing(self.row().live_spans())
+        match self.hides {
+            true => Row::of_dead(&self.listed().collect()),
+            false => Row::killing(self.row().live_spans()),
+        }
+    }
+
+    fn listed(&self) -> impl Iterator<Item = Span> {
+        let mut bytes = self.listed;
+        std::iter::from_fn(move || {
+            let (lane, start) = (Lane(take(&mut bytes).ok()?), take(&mut bytes).ok()?);
+            let end = start.checked_add(take(&mut bytes).ok()?)?;
+            Some(Span { lane, start, end }).filter(|it| it.is_valid())
+        })
     }
 
     fn all_in(cart: &'a Row) -> impl Iterator<Item = Self> {
@@ -99,27 +116,42 @@ impl<'a> Taking<'a> {
     fn decode(dots: Span, stored: &'a [u8]) -> Option<Self> {
         let (tag, rest) = stored.split_first()?;
         let (until, rest) = rest.split_first_chunk()?;
-        let (request, lines) = rest.split_first_chunk()?;
-        [HIDING_TAG, ENDING_TAG].contains(tag).then_some(Self {
+        let (request, mut rest) = rest.split_first_chunk()?;
+        let length = match *tag {
+            HIDING_TAG => take(&mut rest).ok()?.try_into().ok()?,
+            ENDING_TAG => 0,
+            _ => return None,
+        };
+        let (listed, lines) = rest.split_at_checked(length)?;
+        Some(Self {
             dots,
             until: Timestamp(u64::from_be_bytes(*until)),
             request,
+            listed,
             lines,
             hides: *tag == HIDING_TAG,
         })
     }
 
-    /// The attempts at each request, and the aliases that the cart has or has noted.
-    fn by_request(cart: &'a Row) -> (BTreeMap<&'a [u8; 16], Vec<Self>>, Row) {
-        let mut requests = BTreeMap::<_, Vec<_>>::new();
-        Self::all_in(cart).for_each(|it| requests.entry(it.request).or_default().push(it));
-        let noted = requests.remove(TWINS).unwrap_or_default();
+    /// With those of one request next to each other.
+    fn sorted_in(cart: &'a Row) -> Vec<Self> {
+        let mut all = Vec::from_iter(Self::all_in(cart));
+        all.sort_unstable_by_key(|it| u128::from_be_bytes(*it.request));
+        all
+    }
+
+    fn by_request(sorted: &[Self]) -> impl Iterator<Item = &[Self]> {
+        sorted.chunk_by(|a, b| a.request == b.request)
+    }
+
+    /// The aliases that the cart has or has noted.
+    fn twins_in(cart: &'a Row) -> Row {
+        let noted = Self::all_in(cart).filter(|it| it.request == TWINS);
         let own = Row {
             aliases: cart.aliases.clone(),
             ..Row::default()
         };
-        let twins = noted.iter().fold(own, |all, it| all.merge(&it.row()));
-        (requests, twins)
+        noted.fold(own, |all, it| all.merge(&it.row()))
     }
 
     fn compare(attempts: &[Self], twins: &Row) -> Comparison {
@@ -133,24 +165,27 @@ impl<'a> Taking<'a> {
 
     /// The dots that are hidden for the requests that are `heeded`, as dead. `cart` must be as it is stored.
     fn hidden(cart: &'a Row, is_heeded: impl Fn(&[Self]) -> bool) -> Row {
-        let (requests, twins) = Self::by_request(cart);
-        let hiding = requests.values().filter(|it| it.iter().any(|it| it.hides));
+        let (all, twins) = (
+            Self::sorted_in(cart),
+            LazyCell::new(|| Self::twins_in(cart)),
+        );
+        let hiding = Self::by_request(&all).filter(|it| it.iter().any(|it| it.hides));
         let (mut taken, mut heeded, mut doubtful) = (Vec::new(), Vec::new(), Vec::new());
         for attempts in hiding {
-            let common = match &attempts[..] {
-                [only] => only.taken(),
-                _ => {
-                    let Comparison { all, doubtful: own } = Self::compare(attempts, &twins);
-                    let common = Row::killing(all.live_spans()).without(&own);
-                    doubtful.push(own);
-                    common
-                }
-            };
-            heeded.extend(is_heeded(attempts).then(|| common.clone()));
-            taken.push(common);
+            let first = taken.len();
+            if let [only] = attempts {
+                taken.extend(only.listed());
+            } else {
+                let Comparison { all, doubtful: own } = Self::compare(attempts, &twins);
+                taken.extend(all.without(&own).live_spans());
+                doubtful.extend(own.spans());
+            }
+            if is_heeded(attempts) {
+                heeded.extend_from_slice(&taken[first..]);
+            }
         }
         let [taken, heeded, doubtful] =
-            [taken, heeded, doubtful].map(|mut it| Row::merge_all(&mut it));
+            [taken, heeded, doubtful].map(|it| Row::of_dead(&Dots::from_iter(it)));
         // A line that returns has its price.
         let returned = among(cart, &doubtful.without(&cart.and_twins(&taken)));
         let items = returned.lines().map(|it| it.field).filter(|it| is_item(it));
@@ -161,9 +196,10 @@ impl<'a> Taking<'a> {
 
     /// The delta that gives the cart what only some attempts at a request have ended, unless it has that already.
     pub fn putting_back(cart: &'a Row) -> Option<Row> {
-        let (requests, twins) = Self::by_request(cart);
+        Self::all_in(cart).find(|it| !it.hides)?;
+        let (all, twins) = (Self::sorted_in(cart), Self::twins_in(cart));
         let (mut due, mut doubles) = (Row::default(), Row::default());
-        for attempts in requests.values().filter(|it| it.len() > 1) {
+        for attempts in Self::by_request(&all).filter(|it| it.len() > 1 && it[0].request != TWINS) {
             let ended = attempts.iter().filter(|it| !it.hides).map(Self::taken);
             let ended = Row::merge_all(&mut Vec::from_iter(ended));
             if ended.is_empty() {
@@ -187,9 +223,9 @@ impl<'a> Taking<'a> {
     /// The lines that every attempt at a request has taken, and the change that saves the records of that again. `cart` must be as it
     /// is stored, since hiding drops aliases.
     pub fn recall(cart: &'a Row, request: &[u8; 16]) -> Option<(Row, Change)> {
-        let (requests, twins) = Self::by_request(cart);
-        let attempts = requests.get(request)?;
-        let Comparison { all, doubtful } = Self::compare(attempts, &twins);
+        let attempts = Vec::from_iter(Self::all_in(cart).filter(|it| it.request == request));
+        attempts.first()?;
+        let Comparison { all, doubtful } = Self::compare(&attempts, &Self::twins_in(cart));
         let lines = all.before(&doubtful).stamped_as_in(&all);
         let records = (cart.assignments(TAKINGS_FIELD))
             .filter(|(dots, _)| attempts.iter().any(|it| it.dots == *dots))
@@ -225,18 +261,15 @@ impl<'a> Taking<'a> {
 
     /// When a sweep first has something to do.
     pub fn first_due(cart: &'a Row) -> Option<Timestamp> {
-        let until = Self::lives(cart).into_values().min()?;
+        let until = Self::by_request(&Self::sorted_in(cart))
+            .filter_map(Self::needed_until)
+            .min()?;
         Some(Self::putting_back(cart).map_or(until, |_| Timestamp(0)))
     }
 
-    /// Until when each request's records are needed. They end together, since those that were left would hide more.
-    fn lives(cart: &'a Row) -> BTreeMap<&'a [u8; 16], Timestamp> {
-        let mut lives = BTreeMap::new();
-        for Self { request, until, .. } in Self::all_in(cart) {
-            let latest = lives.entry(request).or_insert(until);
-            *latest = until.max(*latest);
-        }
-        lives
+    /// The records of one request end together, since those that were left would hide more.
+    fn needed_until(attempts: &[Self]) -> Option<Timestamp> {
+        attempts.iter().map(|it| it.until).max()
     }
 
     /// The spent ones that a checkout ends, to make room.
@@ -250,12 +283,13 @@ impl<'a> Taking<'a> {
     /// The dots of those that no retry can need once `now` has truly come, and of the lines that they hide, as dead. `cart` must be
     /// as it is stored.
     pub fn spent(cart: &'a Row, now: Timestamp) -> Row {
-        let lives = Self::lives(cart);
-        let is_spent = |it: &Self| lives[it.request] < now;
-        let records = Row::killing(Self::all_in(cart).filter(is_spent).map(|it| it.dots));
+        let all = Self::sorted_in(cart);
+        let is_spent = |attempts: &[Self]| Self::needed_until(attempts) < Some(now);
+        let spent = Self::by_request(&all).filter(|it| is_spent(it)).flatten();
+        let records = Row::killing(spent.map(|it| it.dots));
         match records.is_empty() || !cart.has_hiding_takings() {
             true => records,
-            false => records.merge(&Self::hidden(cart, |attempts| is_spent(&attempts[0]))),
+            false => records.merge(&Self::hidden(cart, is_spent)),
         }
     }
 }
@@ -295,5 +329,17 @@ fn assigning(tag: u8, request: &[u8; 16], lines: &Row, now: Timestamp) -> Change
 }
 
 fn encode(tag: u8, request: &[u8; 16], lines: &Row, until: Timestamp) -> Vec<u8> {
-    [&[tag][..], &until.0.to_be_bytes(), request, &lines.encode()].concat()
+    let mut out = [&[tag][..], &until.0.to_be_bytes(), request].concat();
+    if tag == HIDING_TAG {
+        let mut listed = Vec::new();
+        for span in Dots::from_iter(lines.live_spans()).spans() {
+            for number in [span.lane.0, span.start, span.units()] {
+                put(&mut listed, number);
+            }
+        }
+        put(&mut out, listed.len() as u64);
+        out.extend(listed);
+    }
+    out.extend(lines.encode());
+    out
 }

@@ -293,7 +293,9 @@ fn a_line_has_the_name_of_its_first_write_in_either_cart() {
     for actor in 2..12 {
         let first = with(actor, &[add("mug", 1)]).stamping(|_, _, _| Some(stamp));
         let guest = first.merge(&with(1, &[add("mug", 1)]));
-        let cart = sent(&Terms::default(), "guest", &guest, &Row::default());
-        assert_eq!(cart.oldest_writes()[&b"mug"[..]].2, name);
+        for terms in [Terms::default(), max(), plain()] {
+            let cart = sent(&terms, "guest", &guest, &Row::default());
+            assert_eq!(cart.oldest_writes()[&b"mug"[..]].2, name);
+        }
     }
 }

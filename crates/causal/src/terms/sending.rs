@@ -18,7 +18,7 @@ use crate::labels::{Kind, Label, Labels};
 use crate::moves::among;
 use crate::standby::Standby;
 use crate::view::View;
-use crate::{Assignment, Line, Row, Terms, Value, details_of, is_item};
+use crate::{Assignment, Line, Row, Stamp, Terms, Value, details_of, is_item};
 
 /// The two carts of a merge, as they were read.
 #[derive(Clone, Copy)]
@@ -150,7 +150,16 @@ impl Meeting<'_> {
         let dot = dots_for("cartwheel plain", &part, bits, Some(timestamp.0), 1);
         let value = value.as_bytes();
         let label = Labels::of_assignment(None, self.field, Assignment { timestamp, value });
-        let standby = |label: Label| self.standby(self.field).holding(label, dot);
+        // A checkout knows the copy by the name of the line's oldest write.
+        let original = self.carts.guest.only_fields([self.field].into_iter());
+        let original = original.stamped_as_in(self.carts.guest);
+        let name = (original.oldest_writes().get(self.field)).and_then(|it| it.2);
+        let stamp = name.map(|_| Stamp {
+            name,
+            ..Stamp::default()
+        });
+        let standby =
+            |label: Label| (self.standby(self.field).holding(label, dot)).stamping(|_, _, _| stamp);
         changes.instead.extend(label.iter().map(standby));
         // Another merge may be bringing the line as a quantity.
         (changes.instead).push(Row::killing(part.live_spans()).superseded_in(self.field));
