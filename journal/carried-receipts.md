@@ -32,6 +32,7 @@ A merge that stopped halfway below level 13 may have left such an end. So the ch
 ## Names
 
 A graft also carries the names of its writes' stamps, from which a checkout makes its ids. All of a graft's writes have one time, so the oldest was the one with the lowest dot, which differs between twins. Named writes now come first.
+The copy of a `plain` number takes the name of its line's oldest write. Independent testing by a model found that it had none.
 
 ## Cost
 
@@ -39,5 +40,6 @@ A guest that has had keyed writes costs the merge one more question, to the near
 
 ## What remains
 
+- Two sides that each copy one twin of a `plain` number make two standbys. One shows, and both have one id. But a removal of one leaves the other.
 - A merge carries no more than the latest 2,048 receipts, so the twins of earlier writes can count twice.
 - A write's hour comes from its stamp, and a busy line joins the stamps between its first and its last. Such twins can count twice if that moves one by over ten minutes.

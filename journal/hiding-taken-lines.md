@@ -30,4 +30,14 @@ Four places took a removed line for a dead one: the flags of a degraded write, t
 
 ## Cost
 
-For five minutes a cart has its lines twice, once hidden and once in the record, and each read or write of it decodes the records. A checkout's token no longer names its lines as ended.
+For five minutes a cart has its lines twice, once hidden and once in the record, and each read or write of it goes through the records. A checkout's token no longer names its lines as ended.
+
+That shows only on a key that is checked out again and again. These are the milliseconds for one `HINCRBY` after so many checkouts, on three nodes of a busy machine. Each is one run, and the last two rows had the development profile.
+
+| | 10 | 100 | 300 | 600 |
+|---|---|---|---|---|
+| Release 0.3.0 | 0.9 | 1.3 | 1.5 | 2.6 |
+| Hiding, with each record's lines decoded | 1.7 | 6.1 | 21 | 28 |
+| **With their dots listed in front** | 2.2 | 3.6 | 5.7 | 10 |
+
+A write still works out what is hidden several times. No function stands out in a profile.
