@@ -403,3 +403,22 @@ fn such_a_renewal_brings_no_line_back_whenever_it_is_read_or_its_home_crashes() 
         assert!(!shown.contains("mug"), "{moment:?}: {shown}");
     }
 }
+
+/// The home has stored it by the time that another owner objects.
+#[test]
+fn such_a_renewal_is_taken_back_if_no_second_owner_has_answered_in_time() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = with_a_missed_expiry(&key);
+    [a, b].into_iter().for_each(|it| cluster.pause(it));
+    cluster.begin_unrecorded(c, renewal(&key, Some("pen"), seconds(20)));
+    assert!(cluster.run_until(seconds(1), |it| it.stored(c, &key).has_line(b"pen")));
+    [a, b].into_iter().for_each(|it| cluster.resume(it));
+    cluster.run_for(seconds(1));
+    let Some((_, Reply::Saved(saved))) = cluster.take_unrecorded() else {
+        panic!("it was not saved");
+    };
+    assert_eq!(saved.renewed, Some(Renewed::InDoubt));
+    assert_eq!(cluster.counters().get("renewals_turned_back"), 0);
+    cluster.release();
+    assert_eq!(cluster.shows(a, &key), "1 pen");
+}
