@@ -20,6 +20,27 @@ With all of them, a removal through a node whose clock was a minute behind still
 | No corrections, but leave each move open until the horizon, as before | The smallest change. But a node of 0.3.0 in the same cluster would correct it, and nothing else needs it |
 | **End the guest's dots at once, and take tokens** | Chosen. Only the client knows that its edit came first, and a token is how it says so |
 
+## What each design gets wrong
+
+Nine real nodes on one busy machine, with a data center cut off six times in each of two runs of 60 s. A random search of clients ran its stories `login`, `later`, `terms` and `shop`, from the same two seeds for each build. The second build also carries receipts in its grafts, and has [exclusive checkouts](exclusive-checkouts.md).
+
+| | Corrections (`4bbe52b0`) | None |
+|---|--:|--:|
+| Requests | 112,303 | 116,838 |
+| Lost lines | 0 | 0 |
+| A retried add that counted twice or came back, as findings | 13, of which 3 lasted | 1, in one answer |
+| A guest's `plain` line that showed once the shopper's was removed with an older context | 0 | 1 |
+
+Those stories never remove a line just before a login, and have right clocks. So they show neither what corrections lose nor what they save. Two stories that aim at that do:
+
+| | Corrections | None |
+|---|--:|--:|
+| Lost: the shop removes a line after the login, beyond a cut, on a clock that is a minute behind | 10 of 10 | 0 of 10 |
+| Extra: the guest removes a line before the login, beyond a cut, and the merge gets no token | None, by that release's tests | 10 of 10 |
+| The same, with the token | It takes no tokens | 0 of 10 |
+
+We do not know how often either happens in a real shop. The second is surely the commoner, and we accept it because the first breaks a promise that no client can work around.
+
 ## How it works
 
 The merge's last write is now an ordinary clear, whose context has only the moved lines. So expiry needs no rule of its own for it. It also leaves the graft's dots dead in the guest's row, which is what closing a move did. That tells a node of 0.3.0 to take nothing back for any other move of those dots.
