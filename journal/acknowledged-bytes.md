@@ -34,6 +34,9 @@ Nothing without a stall of 0.5 s and over 1 KiB unread. After one, the first rem
 If the reply then comes out with another first byte, the connection ends, as after a crash. No new command is started meanwhile, so that as few as can be are left unanswered.
 A command that has waited 5 s is refused. So is one that meets a second stall with its byte already spent, or a node that is stopping.
 
+Four connections sent pipelines of 1,500 or 3,000 commands through eight pauses and three cuts. None was ended, in four runs. They got 11,600 to 14,000 refusals for a backlog, against 10,200 and 11,300 on 0.3.0, which was a release build.
+In the one run that was traced, every refusal followed a look that had no memory, as before. Why there are more is not known. Those writes could wait for an acknowledgement too, but a half close would then go unseen.
+
 ## Wrong guesses
 
 - That every live client acknowledges. One that sends a long pipeline before it reads has a full window, and would wait for the node while the node waits for it. But its close would be a reset, so it counts as heard.
