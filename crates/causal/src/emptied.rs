@@ -15,7 +15,7 @@
 use crate::dots::Dots;
 use crate::labels::Kind;
 use crate::row::{DEAD, Run};
-use crate::{Context, Lane, Plan, Row, Span};
+use crate::{Context, Lane, Plan, Row, Sign, Span};
 
 /// No actor has this bit.
 const SHADOW: u64 = 1 << 63;
@@ -45,8 +45,7 @@ impl Row {
         if !self.labels.iter().any(|it| is_line(it.field)) {
             return Self::default();
         }
-        let ending =
-            (self.runs.iter()).filter(|run| run.state != DEAD && !run.span.lane.holds_traces());
+        let ending = self.runs.iter().filter(|run| run.state != DEAD);
         let from_the_start = |span| shadow(Span { start: 0, ..span });
         Self::of_dead(&ending.map(|run| from_the_start(run.span)).collect())
     }
@@ -80,7 +79,8 @@ impl Row {
     pub fn shadows(&self) -> Self {
         let buried = self.burials.dots();
         let all = self.spans().chain(buried.spans());
-        let is_shadow = |it: &Span| it.lane.shadowed().is_some() && it.lane.number() <= SHARED_LANE;
+        let is_shadow =
+            |it: &Span| it.lane.shadowed().is_some() && Sign::in_lane(it.lane).is_none();
         Self::of_dead(&all.filter(is_shadow).collect())
     }
 

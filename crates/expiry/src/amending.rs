@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use super::readings::SKEW;
 use super::records::{FIELDS, Lifetime, Record, is_involved, later, may_have_expired};
-use super::relay::Relay;
 use super::stamping::{Renewal, latest_birth, lines};
 use super::timeline::{Timeline, common};
 use super::{DEADLINE, Deadline};
@@ -64,9 +63,6 @@ pub fn doubts(copy: &Row, delta: &Row, home: Belief, clock: impl FnOnce() -> Tim
     }
     let ends_a_merge = delta.has_moves();
     let (copy, delta) = (&*copy.hiding_moves(), &*delta.hiding_moves());
-    if Relay::may_be_missing(copy, delta) {
-        return true;
-    }
     let (birth, own) = (
         latest_birth(lines(copy)),
         Lifetime::all_in(delta).map(|(_, it)| it),
@@ -179,7 +175,7 @@ pub struct Review<'a> {
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Correction {
     pub stamp: Option<Stamp>,
-    /// Records to end, and signs, as dead. Any addendum or relay is among them.
+    /// Records to end, and signs, as dead. Any addendum to its deadline is among them.
     pub ended: Row,
     /// Only a read can tell what the write's [`Renewal`] should have done.
     pub needs_a_read: bool,
@@ -191,14 +187,6 @@ impl Review<'_> {
         if let Some((before, homes)) = self.outlines {
             let signs = self.signs(&correction.ended, &before.merge(homes));
             correction.ended = correction.ended.merge(&signs);
-            // Without a trace, the cluster may be at a level that has no relays.
-            let after =
-                Row::merge_all(&mut [before, homes, self.delta, &correction.ended].map(Row::clone));
-            if after.has_traces_of_removals()
-                && let Some(relay) = Relay::owed(before, self.delta, &after, self.clock)
-            {
-                correction.ended = correction.ended.merge(&relay.at_its_own_dot());
-            }
         }
         correction
     }

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use super::Deadline;
 use super::readings::SKEW;
 use super::records::{Addendum, Lifetime, Record, later};
-use super::relay::Relay;
 use super::stamping::lines;
 use super::timeline::just_after;
 
@@ -72,10 +71,8 @@ impl Lifetime {
     }
 
     /// Nor is it ever an orphan.
-    pub fn is_orphan(&self, dots: Span, row: &Row, last_end: Option<Deadline>) -> bool {
-        self.is_shaken(row)
-            && !self.has_witness(row, last_end)
-            && !(last_end.is_none() && Relay::vouches_for(dots, row))
+    pub fn is_orphan(&self, row: &Row, last_end: Option<Deadline>) -> bool {
+        self.is_shaken(row) && !self.has_witness(row, last_end)
     }
 
     /// Whether the key has a string, or a line from when it was given. One from before the cart's `last_end` does not count.

@@ -13,7 +13,7 @@ use super::tests::context_of;
 use super::timeline::Timeline;
 use super::{
     Belief, Clocks, Deadline, Moment, Review, cleared, complete, delta, doubts, ends_first, flags,
-    outline, prepare, stamp_at_home, stamped, traced, with_followers, with_signs,
+    outline, prepare, stamp_at_home, stamped, with_followers, with_signs,
 };
 
 const SEEDS: u64 = 2000;
@@ -84,12 +84,9 @@ impl World {
         let delta = with_signs(delta(&plan, context, now, &allocation), context);
         let delta = &stamped(delta, stamp, |_| true);
 
-        let actor = Lane((nodes[0] as u64 + 1) << 12).actor();
-        let added = traced(home, delta, || now, || home.next_trace(actor)).unwrap_or_default();
-        let sent = &delta.merge(&added);
-        let is_doubted = doubts(home, sent, Belief::of(home, delta).at_home(), || now)
-            || doubts(replica, sent, Belief::of(home, delta), || now);
-        let outlines = (&outline(home).merge(&outline(replica)), &added);
+        let is_doubted = doubts(home, delta, Belief::of(home, delta).at_home(), || now)
+            || doubts(replica, delta, Belief::of(home, delta), || now);
+        let outlines = (&outline(home).merge(&outline(replica)), &Row::default());
         let review = Review {
             delta: &delta.hiding_moves(),
             stamp: Some(stamp),
@@ -106,7 +103,7 @@ impl World {
         if is_degraded(nodes) {
             correction.ended = correction.ended.merge(&flags(delta, context, &allocation));
         }
-        self.store(nodes, sent);
+        self.store(nodes, delta);
         let amended = stamped(delta.clone(), correction.stamp.unwrap_or(stamp), |_| true);
         (self.amendments).push((nodes, amended.merge(&correction.ended)));
     }
@@ -462,11 +459,6 @@ fn checkouts_are_to_deadlines_what_removals_are() {
 
 /// No deadline passes before the heal. With `any`, a request may reach any two nodes.
 fn split_against_redis(seed: u64, any: bool) {
-    split_with(seed, any, false, false);
-}
-
-/// With `is_one_sided`, only the small side takes requests in the split. With `is_exact`, no line may be late either.
-fn split_with(seed: u64, any: bool, is_one_sided: bool, is_exact: bool) {
     let (mut world, mut redis, random) =
         (World::of(seed), Redis::default(), &mut Rng::with_seed(seed));
     let sides: [&[usize]; 2] = [&[0, 1], &[2, 3, 4]];
@@ -479,7 +471,7 @@ fn split_with(seed: u64, any: bool, is_one_sided: bool, is_exact: bool) {
         } else if any {
             &[0, 1, 2, 3, 4]
         } else {
-            sides[usize::from(step >= cut && (is_one_sided || random.bool()))]
+            sides[usize::from(step >= cut && random.bool())]
         };
         let nodes = two_of(side, random);
         match random.u8(..9) {
@@ -528,7 +520,6 @@ fn split_with(seed: u64, any: bool, is_one_sided: bool, is_exact: bool) {
         }
     }
     ends.sort_unstable();
-    let mut is_late = false;
     for end in ends {
         world.now = end + 1;
         let (shown, log) = (world.view(&[0, 1, 2, 3, 4]).lines, &world.log);
@@ -537,18 +528,7 @@ fn split_with(seed: u64, any: bool, is_one_sided: bool, is_exact: bool) {
             shown.is_superset(expected),
             "an add is lost: seed {seed} shows {shown:?} for {expected:?}: {log:?}"
         );
-        is_late |= shown != *expected;
     }
-    assert!(
-        !(is_exact && is_late),
-        "a line has outlived its cart: seed {seed} {:?}",
-        world.log
-    );
-}
-
-#[test]
-fn a_cart_that_only_the_small_side_edits_expires_as_on_one_redis() {
-    (0..SEEDS).for_each(|seed| split_with(seed, false, true, true));
 }
 
 #[test]

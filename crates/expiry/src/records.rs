@@ -146,14 +146,6 @@ pub trait Record: Serialize + DeserializeOwned {
         }
     }
 
-    /// At a dot that follows from its value, since a second round asks for none.
-    fn at_its_own_dot(&self) -> Row {
-        let (timestamp, value) = (Timestamp::default(), &self.encode());
-        let lane = derived_actor("cartwheel addendum", value, 0, None).lane(0);
-        let dot = Dot { lane, counter: 0 };
-        Row::assigning(Self::FIELD, Assignment { timestamp, value }, dot.span())
-    }
-
     fn decode(value: &[u8]) -> Option<Self> {
         postcard::from_bytes(value.strip_prefix(&[Self::TAG])?).ok()
     }
@@ -261,6 +253,20 @@ pub struct Dating {
 pub(super) struct Addendum {
     pub deadline: Dot,
     pub drops: Row,
+}
+
+impl Addendum {
+    /// It takes a dot that follows from its deadline's, since a second round asks for none.
+    pub fn at_its_own_dot(&self) -> Row {
+        let value = &self.encode();
+        let lane = derived_actor("cartwheel addendum", value, 0, None).lane(0);
+        let timestamp = Timestamp::default();
+        Row::assigning(
+            DATING,
+            Assignment { timestamp, value },
+            Dot { lane, counter: 0 }.span(),
+        )
+    }
 }
 
 impl Record for Addendum {

@@ -14,7 +14,6 @@ use super::readings::SKEW;
 use super::records::{
     DATING, DEADLINE, LAPSE, Lifetime, Record, is_expiry_field, is_involved, later,
 };
-use super::relay::Relay;
 use super::signs::settled;
 use super::timeline::{Timeline, union};
 
@@ -96,7 +95,7 @@ pub fn stamped(delta: Row, stamp: Stamp, is_own: impl Fn(Span) -> bool) -> Row {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Renewal {
     pub(super) lifetime: Lifetime,
-    /// All of the copy's deadlines and relays, as dead.
+    /// All of the copy's deadlines, as dead.
     replaced: Row,
     /// Those of them that were live, and when the last would have passed.
     pub(super) running: Row,
@@ -140,11 +139,7 @@ impl Renewal {
             }
         }
         let deadlines = copy.only_fields([DEADLINE].into_iter());
-        let relays = Relay::dots_in(copy);
-        let has_datings = copy
-            .assignments(DATING)
-            .any(|it| !(it.0.lane.holds_traces() && relays.has_seen(it.0)));
-        (has_a_line && !has_datings && !copy.has_line(LAPSE)).then(|| Self {
+        (has_a_line && !copy.has_line(DATING) && !copy.has_line(LAPSE)).then(|| Self {
             lifetime: Lifetime {
                 since,
                 covered: Row::killing(youngest),
@@ -154,7 +149,7 @@ impl Renewal {
                 hidden: settled,
                 ..Lifetime::until(Deadline::At(end.max(old_end.unwrap_or(end))))
             },
-            replaced: (deadlines.seen().without(&deadlines.dead())).merge(&relays),
+            replaced: deadlines.seen().without(&deadlines.dead()),
             running: Row::killing(running.iter().map(|(dots, _)| *dots)),
             old_end,
         })
@@ -190,7 +185,6 @@ impl Renewal {
 
     /// To be merged into the delta.
     pub fn ending(&self) -> Row {
-        let relays = self.replaced.traces_of_removals();
-        (self.replaced.without(&relays).superseded_in(DEADLINE)).merge(&relays)
+        self.replaced.superseded_in(DEADLINE)
     }
 }

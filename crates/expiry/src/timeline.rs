@@ -24,7 +24,6 @@ use super::records::{
     Addendum, DEADLINE, DESTROYED, Dating, FIELDS, IDLE, Lapse, Lifetime, PAST, PIN, Record,
     SIGHTING, is_involved,
 };
-use super::relay::Relay;
 use super::signs;
 use super::spell::{Spell, State, spells_of};
 use super::stamping::{birth_to_join, latest_birth, lines};
@@ -495,14 +494,13 @@ impl<'a> Timeline<'a> {
         (!deadlines.is_empty()).then_some(Dating { deadlines, time })
     }
 
-    /// The dots of the datings, addenda and relays that are about none of these deadlines.
+    /// The dots of the datings and addenda that are about none of these deadlines.
     fn datings_apart_from(&self, deadlines: &Row) -> Vec<Span> {
         let datings = Dating::all_in(&self.row).map(|(dots, it)| (dots, it.deadlines));
         let addenda = Addendum::all_in(&self.row)
             .map(|(dots, it)| (dots, Row::killing([it.deadline.span()])));
         let apart = datings
             .chain(addenda)
-            .chain(Relay::all_in(&self.row).map(|(dots, it)| (dots, it.deadlines)))
             .filter(|(_, about)| common(about, deadlines).is_empty());
         apart.map(|(dots, _)| dots).collect()
     }

@@ -1,12 +1,10 @@
 //! Saving deltas for entries: sending each to its [copies](super::copies), and saying when it is saved.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use cartwheel_causal::Row;
-use cartwheel_ring::{Key, NodeId, Partition, Space};
+use cartwheel_ring::{Key, NodeId, Partition};
 
-use super::Numbering;
 use super::copies::{Copies, Saved};
 use super::lessees::{Lessees, Tardy};
 use super::seconding::{self, Unseconded};
@@ -24,7 +22,7 @@ use crate::serve::{
 use crate::store::Parcel;
 use crate::timing::serve::{PROBE_PAUSE, STAND_INS_PATIENCE};
 use crate::timing::write::MICROS_PER_BYTE;
-use crate::{Level, Map, Reads, Time, tally};
+use crate::{Map, Reads, Time, tally};
 
 /// Further entries are told to go elsewhere.
 const MAX_WRITES: usize = 1 << 17;
@@ -49,8 +47,6 @@ struct Shared {
     unseconded: Unseconded,
     /// The requests that have just been answered, for their offers to be closed.
     finished: Vec<(NodeId, Tag, Outcome)>,
-    /// The keys of those that took a trace, and have just ended.
-    traced: Vec<Key>,
 }
 
 struct Write {
@@ -80,24 +76,10 @@ struct Write {
     findings: Findings,
     is_doubted: bool,
     belief: Belief,
-    tracing: Option<Box<Tracing>>,
-}
-
-/// What the review of a write that ends lines needs of its home, in case it must save a relay.
-struct Tracing {
-    before: Option<Arc<Row>>,
-    added: Row,
 }
 
 impl Saving {
-    pub fn begin(
-        &mut self,
-        turn: &mut Turn,
-        numbering: &mut Numbering,
-        entry: NodeId,
-        tag: Tag,
-        save: Box<Save>,
-    ) {
+    pub fn begin(&mut self, turn: &mut Turn, entry: NodeId, tag: Tag, save: Box<Save>) {
         let Save {
             mut delta,
             w,
@@ -112,7 +94,7 @@ impl Saving {
         }
         let has_room =
             entry == turn.me || (self.writes.len() < MAX_WRITES && self.bytes < MAX_BYTES);
-        let Some(mut row) = delta
+        let Some(row) = delta
             .parcel
             .open()
             .filter(|_| has_room && w.under(turn.view.datacenters()) > 0)
@@ -170,27 +152,6 @@ impl Saving {
             copy.iter().for_each(|it| new_units = new_units.without(it));
         }
         let belief = (copy.as_ref()).map_or(Belief::default(), |it| Belief::of(it, &row));
-        let (now, known) = (turn.time().time, copy.as_ref().ok().cloned());
-        let added = (turn.settings.level >= Level::V13 && key.space() == Space::Cart).then(|| {
-            let issue = || numbering.issue_trace(turn, key, known.as_deref());
-            expiry::traced(
-                known.as_deref().unwrap_or(&Row::default()),
-                &row,
-                || now,
-                issue,
-            )
-        });
-        let mut tracing = None;
-        if let Some(added) = added.flatten() {
-            if !added.is_empty() {
-                row = row.merge(&added);
-                delta.parcel.row = row.encode().into();
-            }
-            tracing = Some(Box::new(Tracing {
-                before: known,
-                added,
-            }));
-        }
         if let Ok(copy) = &copy
             && expiry::doubts(copy, &row, belief.at_home(), || turn.time().time)
         {
@@ -221,7 +182,6 @@ impl Saving {
             new_units,
             reporters: Default::default(),
             belief,
-            tracing,
             is_doubted: findings.outlines.is_some(),
             findings,
             delta,
@@ -336,13 +296,6 @@ impl Saving {
         let write = self.writes.remove(&id).expect("the caller has found it");
         self.bytes -= write.bytes;
         let key = &write.delta.parcel.key;
-        if write
-            .tracing
-            .as_ref()
-            .is_some_and(|it| !it.added.is_empty())
-        {
-            self.shared.traced.push(key.clone());
-        }
         if write.delta.checks.needs_a_second {
             self.shared.unseconded.remove(key);
         }
@@ -354,10 +307,6 @@ impl Saving {
         for target in &write.copies.targets {
             turn.peers.stop_waiting(target.node, write.waiter);
         }
-    }
-
-    pub fn take_traced(&mut self) -> Option<Key> {
-        self.shared.traced.pop()
     }
 
     pub fn take_finished(&mut self) -> Option<(NodeId, Tag, Outcome)> {
@@ -640,15 +589,6 @@ impl Write {
             && let Ok(copy) = turn.store.row(&self.delta.parcel.key)
         {
             outlines.at_home = expiry::outline(&copy);
-        }
-        if let Some((outlines, tracing)) =
-            self.findings.outlines.as_mut().zip(self.tracing.as_mut())
-        {
-            let before = tracing.before.take().unwrap_or_default();
-            outlines.before = outlines.before.merge(&expiry::outline(&before));
-            // The trace stands for every write of a batch.
-            let sent = expiry::outline(&self.delta.parcel.open().unwrap_or_default());
-            outlines.at_home = outlines.at_home.merge(&sent);
         }
         let owners = &self.copies.targets[..self.copies.owners.len()];
         let voters = smallvec::SmallVec::<[_; 3]>::from_iter(self.copies.voters(turn.me));
