@@ -2,8 +2,8 @@
 
 *2027-01-09. Status: current. The one-sided case is still a known issue.*
 
-**Decision.** A deadline that has missed a degraded write still drops once all the lines from before it are removed. Cures were built in the model, and none yet in the store.
-A chain loses adds. A relay loses none, and cures every one-sided history of the model, but adds work to a healthy cluster's edits, and takes an expired key from 40 bytes to 44.
+**Decision.** A deadline that has missed a degraded write still drops once all the lines from before it are removed. A cure is built, in `6c947e30`, and was taken out again at once, since nobody else has tried to break it.
+It gives each removal a *trace*, and saves a *relay* that names them. It loses no add in the model, and cures the one-sided histories there. Another cure, a chain, loses adds.
 
 ## The problem
 
@@ -37,19 +37,35 @@ The 349 that it misses have a home that lags behind its replica, and no proof ex
 
 On a small side with no owner it changes little: 32,958 late histories become 32,737. That side has never seen the cart, and [a line that never met a deadline may outlast it](carts-that-meet.md). Only three of those were read.
 
-## What the store would need
+## In the store
 
-This is reasoned, apart from the bytes.
+`6c947e30` has the rules in `crates/expiry/src/relay.rs`, eight stories and four planted bugs. The known issue's test passes with it.
 
-1. **Every removal's home issues a trace.** It must be one exact dot, since a run from the start of the lane would claim removals that a copy lacks. So the issuer must remember it, and a home whose copy is cold must read that first, where today it sends the delta at once.
-   A checkout that only hides its lines needs one too. A sweep and a second round must take none.
-2. **The home saves the relay at the trace's dot**, in the first round. A dot that is derived from the value, as in the model, leaves a lane of 11 bytes each time.
-   A set that replaces the last old line needs one as well, and the model has no sets. A renewal with no read must end relays, or it would have to read.
-3. **A healthy cluster saves relays too.** Saving them only after a degraded write would mean trusting a deadline that no flag has shaken yet, while that flag may be on its way.
-4. **The review saves one if the home lagged**, from both outlines. The entry must be told the trace, and the home must keep its copy from before the write.
-5. **Four bytes must be found.** An expired key uses all [40](../docs/guarantees.md), and a trace takes 4 for each process that has removed a line. Packed as a shadow is, it would take 2.
-   Only level 13 has traces, so a row that has one may also leave out the name of the sweep's mark, which takes 3.
-6. **No relay counts for a deadline from before the upgrade was finished**, since an earlier removal left no trace.
+- A removal's home issues two dots, exactly, since a run from the start of the lane would claim removals that a copy lacks. The first is the trace. The second may hold the relay, whose end can then travel without claiming a removal.
+- A set that replaces the last old line saves a relay too, and a renewal with no read ends it.
+- A healthy cluster saves relays as well. Saving them only after a degraded write would mean trusting a deadline that no flag has shaken yet, while that flag may be on its way.
+- If the home lagged, the review saves one from both outlines. At first a replica doubted only if its own copy lacked a witness, and seed 1152 was late: the home lacked the deadline, and the replica a removal.
+- Plainly encoded, a trace took an expired key from 40 bytes to 44. It is now packed in 2, and a row that has one shortens the sweep's mark by 2.
+
+The model then has no late history in 30,000 one-sided ones. Before the change for seed 1152, six other searches of 30,000 lost no add.
+
+| For each removal from a cart of five lines | No deadline | With one |
+|---|--:|--:|
+| Further messages | 0 | 0 |
+| Further bytes in the row | 2 | 2 |
+| Further instructions, on all nodes together | 31,000 | 107,000 |
+| As a share of the removal, with the simulator's own work | 4% | 11% |
+
+Those are from one run of 400 removals under Cachegrind, in the test profile. A delta grows by about 12 bytes, which was not measured.
+
+### Left to do
+
+1. Have it attacked, and run it on real processes, which it has never seen. The simulator's random search has no deadlines. Measure the main job with it.
+2. **No relay may count for a deadline from before the upgrade was finished**, since an earlier removal left no trace. That is not built.
+3. A clear repeats the trace of a checkout that only hides its lines, without the record that hides them. A copy that lacks the record could then take a hidden line for one that is left.
+4. A home whose copy is cold uses another actor, which costs that row 11 bytes. A trace whose write is never stored leaves a gap. A relay from a review leaves a lane of 11 bytes.
+5. Where both sides remove lines, the case that the proof does not cover stays open.
+6. Give the new encodings tests of their own, and the model sets and checkouts.
 
 ## Other ideas
 
