@@ -39,7 +39,7 @@ On a small side with no owner it changes little: 32,958 late histories become 32
 
 ## In the store
 
-`6c947e30` has the rules in `crates/expiry/src/relay.rs`, eight stories and four planted bugs. The known issue's test passes with it.
+`6c947e30` has the rules in `crates/expiry/src/relay.rs`, seven new stories and four planted bugs. The known issue's test passes with it.
 
 - A removal's home issues two dots, exactly, since a run from the start of the lane would claim removals that a copy lacks. The first is the trace. The second may hold the relay, whose end can then travel without claiming a removal.
 - A set that replaces the last old line saves a relay too, and a renewal with no read ends it.

@@ -122,4 +122,18 @@ mod known_issues {
     fn a_deleted_cart_leaves_forty_bytes_once_the_cluster_has_settled() {
         leave_forty_bytes(Duration::ZERO);
     }
+
+    #[test]
+    #[should_panic = "it has left 42 bytes"]
+    fn a_cart_with_an_add_after_its_deadline_was_given_leaves_forty_bytes_as_it_expires() {
+        let (key, (mut cluster, [a, ..])) = (cart("k"), three());
+        cluster.save(a, &key, add("mug", 1));
+        let read = cluster.read_time(a, &key);
+        cluster.save(a, &key, expire(read, Some(seconds(2))));
+        cluster.save(a, &key, add("hat", 1));
+        cluster.finish();
+        cluster.run_for(seconds(60));
+        let bytes = cluster.bytes_in_entries_with(a, &cluster.layout().hash_of(&key));
+        assert!(bytes <= 40, "it has left {bytes} bytes");
+    }
 }
