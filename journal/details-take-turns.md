@@ -29,5 +29,5 @@ A missing price can be seen, and looked up again. A wrong one cannot. A shop can
 
 ## Tests
 
-Two stories asked for the rescue, and two for rules of the dates. `a_unit_that_a_removal_could_not_see_has_only_the_details_that_were_sent_with_it` replaces them, with both orders on both sides of a cut, and
+Three stories asked for the rescue, and three for rules of the dates. `a_unit_that_a_removal_could_not_see_has_only_the_details_that_were_sent_with_it` has both orders on both sides of a cut, and two of the old stories now demand that the unit stays without the old price.
 `a_removal_has_a_date_only_while_an_earlier_release_may_correct_a_merge` covers what is left of the dates. Three expected failures now pass.

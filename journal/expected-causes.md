@@ -9,7 +9,7 @@ once the members have answered a roll call, and the read then begins again.
 
 [The first cure](bug-edit-shows-before-its-cause.md#saying-so) expected only removals, and only while W members seemed to be out of reach. It left four ways to show an edit without the request that it built on:
 that request removed nothing, a large cluster had yet to notice the cut, one of the request's disks had been replaced, or the read waited across a heal.
-A stress test by a model found the last, on 71 carts of 72. A member counted as in reach with its first packet, before it had said what it holds. That script now finds none.
+A stress test by a model found the last, on 71 carts of 72. A member counted as in reach with its first packet, before it had said what it holds. That script now finds none, in 8,287 strict reads.
 
 ## Options
 
@@ -30,6 +30,7 @@ It excuses the request if fewer than W members fail to answer, and no disk can h
 ## Wrong guesses
 
 - **That gossip's pongs move the horizon.** They do so far too slowly: with nothing due, a lost request still degraded reads of 9 nodes after 25 s. A read that lacks a cause now has the sweep ping the members in turn.
+- **That a story of reads across a heal would show that the read must begin again.** It passed without that, since a waiting read follows new holders. It takes answers that are older than the handoff.
 - **That the decoder needed no new check.** It took a row that awaited a dot which it had, and a merge of that row with itself changed it. A test with random inputs found that.
 
 ## What it costs
