@@ -1,5 +1,6 @@
 //! The read that a removal makes for the sake of its lines' details, and the units that it cannot find.
 
+mod details;
 mod expires_in;
 
 use cartwheel_causal::{Change, details_of};
