@@ -116,6 +116,7 @@ fn a_data_centers_rejoin_starts_no_storm_with_local_reads() {
 fn links_that_are_too_thin_for_the_load_break_the_limits_but_cause_no_wrong_answer() {
     let storm = Storm {
         link_scale: Some(1.0),
+        mend_links: true,
         after: 0,
         ..Storm::new(Scenario::PowerCut, 30)
     };
@@ -131,7 +132,11 @@ fn links_that_are_too_thin_for_the_load_break_the_limits_but_cause_no_wrong_answ
         !is_kept("calm before the fault") && !is_kept("read p99 under 100 ms"),
         "{limits:?}"
     );
-    assert!(is_kept("right answers"), "{limits:?}");
+    // At rest, every final copy is checked too.
+    assert!(
+        is_kept("right answers") && is_kept("comes to rest"),
+        "{limits:?}"
+    );
 }
 
 const PROMISED_READ_P99_MS: u64 = 50;

@@ -85,6 +85,11 @@ pub struct Storm {
     /// Each node's share of a link, in percent of the real one [default: three times --scale, and up to 100]
     #[arg(long)]
     pub link_scale: Option<f64>,
+    // Gains answers to check from a storm whose links let next to nothing through. Off because a cluster must come to rest on the
+    // links that it has. Turn it on with a --link-scale that is too low for the load. See journal/overloads-that-end.md.
+    /// End with five seconds of the load on links that have no limit
+    #[arg(long)]
+    pub mend_links: bool,
     /// A real cluster has 16384 [default: about 20 for each node to own, which is quicker]
     #[arg(long)]
     pub partitions: Option<u16>,
@@ -169,6 +174,10 @@ impl Storm {
             }
         }
         report.ready_after = run.watch.ready_after();
+        if self.mend_links {
+            run.cluster.refit(self.boundless_uplink(), CPU);
+            run.run_for(WINDOW);
+        }
         run.finish(&mut report);
         report
     }
@@ -234,6 +243,14 @@ impl Storm {
         }
     }
 
+    fn boundless_uplink(&self) -> Uplink {
+        Uplink {
+            packets_per_second: 1 << 30,
+            bytes_per_second: 1 << 40,
+            ..self.uplink()
+        }
+    }
+
     fn shape(&self) -> Shape {
         let usual = Settings::new(
             Member::new("any", "a"),
@@ -265,12 +282,7 @@ impl Storm {
     /// A cluster that is ready for use. Its founding is helped along, since that is a scenario of its own.
     fn founded_cluster(&self) -> Cluster {
         let mut cluster = Cluster::unstarted(self.shape(), self.seed);
-        let boundless = Uplink {
-            packets_per_second: 1 << 30,
-            bytes_per_second: 1 << 40,
-            ..self.uplink()
-        };
-        cluster.refit(boundless, Cpu::default());
+        cluster.refit(self.boundless_uplink(), Cpu::default());
         founding::found_quickly(&mut cluster);
         cluster.refit(self.uplink(), CPU);
         cluster
