@@ -1,6 +1,6 @@
 # A busy node answers first, and admits by its queues
 
-*2027-01-08. Status: current. It replaces [the first admission](admission.md).*
+*2027-01-08. Status: current. It replaces [the first admission](admission.md), and is [amended for starved nodes and slow peers](overloads-that-end.md).*
 
 **Decision.** In each poll the driver gives the channel every waiting packet. It then does peers' work for 2 ms, in whole frames, and takes requests for 1 ms. While a node has a queue and its requests
 are slow, it holds only as many as it finishes in two round trips and 100 ms. A queue is work left over, or requests that wait for the credit of a peer that answers. No request is ever forgotten.

@@ -1,6 +1,6 @@
 # A cut and its heal no longer multiply a read's work
 
-*2027-01-08. Status: current.*
+*2027-01-08. Status: current. [Two more causes of the stall](rejoins-that-end.md) have since been found.*
 
 **Decision.** A late peer gets little credit, a busy voter is waited for, and a short write makes no holder beyond a healing cut. An owner fetches no hint that it has. Background work follows idle time.
 A read in a rejoin now asks one remote node. **The target is still missed.** A node has no processor time to spare at the target's rate, and the heal of a long cut still stalls at lower rates.
