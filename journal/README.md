@@ -45,6 +45,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Failure detection](failure-detection.md) (partly superseded): each node judges its peers by its own unanswered requests, and gossip carries no verdicts.
 - [Admission](admission.md): a node limits its requests in flight only when they stay slow, which stopped a collapse under overload.
 - [A busy node answers first](busy-nodes.md): bounded turns, and a door that goes by queues, since credit alone let in too much.
+- [Overloads that end](overloads-that-end.md): a starved node slows its clock and closes its door early, which took 120 nodes from 600 writes a second to 25,000.
 - [Batching by key](convoys.md): requests for a hot cart share one read or one delta, which took it from 1,200 to 75,000 operations a second.
 - [Slow requests](slow-requests.md): sending datagrams twice on lossy links took read p99 from 64 to 37 ms, but a paused node's clients still miss the target.
 - [Fixed deadlines](deadlines.md): after six bugs in which slow nodes blocked writes, lateness now only brings in more nodes.
@@ -98,6 +99,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Send windows](send-windows.md): large writes wait for room in each stream, where they used to be resent until they were refused.
 - [Pulls](pulls.md): a log of changed keys replaced handoff, and the walks of trees after a restart.
 - [Faults that made work](faults-that-made-work.md): why a heal stalled, and what each cure gained.
+- [Rejoins that end](rejoins-that-end.md): a pull has a goal and a holder gets its backer again, but a saturated cluster still falls behind at a heal.
 - [Growing trees](growing-trees.md): leaves divide, walks are on the channel, and an idle share of the link's cap is lent.
 - [Full disks](full-disks.md): a reserve of room keeps a full disk readable, and indexes have a limit.
 - [Markers](markers.md): a background request is resent only when it is proved lost, so a slow link no longer stops catching up.
