@@ -39,6 +39,14 @@ An edit that meets another holds its key for two round trips, and those now cros
 
 If the full node dies within 30 s of filling, and before an entry has had its handover, that entry's writes lose their turns until the 30 s are over, as beside any dead keeper.
 
+## What is left
+
+A check by another model ran four clients on one key through real nodes. With a disk that stayed full, no turn was lost. The metric counted all of these:
+
+- A volume that filled at once failed a commit, so its node was without a disk for a second. In four tries of five, 1 to 11 replies were duplicates.
+- While the keeper's own data center was cut off, turns were lost, although a third had room. Entries would have to agree on who is silent.
+- As room returned, one try of six had two duplicates. That was not traced, and 300 such races in the simulator have none.
+
 ## Tests
 
 `turns/no_keeper.rs` has the stories, of which three have planted bugs. [The search of features](../testing/features/README.md) ran once on each build with full disks, on a busy machine.
