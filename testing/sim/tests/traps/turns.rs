@@ -559,6 +559,8 @@ fn commands_take_turns_in_a_cut_off_data_center_whose_owner_has_been_away() {
         shop.cluster.take_unrecorded(),
         Some((_, Reply::Saved(_)))
     ));
+    // The owner would otherwise pull that write, and back them.
+    shop.cluster.hold(|it| it.is_background());
     away.into_iter().for_each(|cut| shop.cluster.mend(cut));
     shop.run_for(seconds(10));
     shop.race(600..800);
