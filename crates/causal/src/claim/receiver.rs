@@ -18,6 +18,13 @@ pub struct Receiver {
     pub is_degraded: bool,
 }
 
+/// What a line of the guest's has gained since an earlier claim.
+struct Later {
+    /// The dots that its units would have in the receiving cart, as dead.
+    images: Row,
+    has_a_standby: bool,
+}
+
 impl Receiver {
     /// As it would be with the aliases that a graft brings, which end the twins of what it has removed.
     fn knowing_twins_in(&self, graft: &Row) -> Self {
@@ -30,14 +37,15 @@ impl Receiver {
     /// Whether it has had some of the dots that are `sent` for one of the guest's lines, and would show none of those.
     ///
     /// Those that it has moved on count as delivered. But they may have come back, and a lowering may have taken them in their new
-    /// dots. So they do not if the line has lost units that are `withheld`, and that came `later` than the first move.
+    /// dots. So they do not if the line has lost units that are `withheld`, and that came `later` than the first move. Nor
+    /// do they if it has gained a standby that waits, which is in no graft.
     fn has_removed(
         &self,
         key: &[u8],
         item: &[u8],
         sent: &Row,
         withheld: &Row,
-        later: &Row,
+        later: &Later,
     ) -> bool {
         let dots = Row::killing(sent.live_spans());
         let had = among(&self.shown, &dots);
@@ -49,7 +57,8 @@ impl Receiver {
                 return true;
             }
             if is_closed || meet(&had, &self.shown.hidden_by_moves().unwrap_or_default()) {
-                return !among(withheld, later).without(&self.shown).is_empty();
+                let lost = among(withheld, &later.images).without(&self.shown);
+                return later.has_a_standby || !lost.is_empty();
             }
         }
         let line = self.shown.only_fields([item].into_iter());
@@ -84,9 +93,14 @@ impl Attempt {
                 .iter()
                 .map(|it| &it.claim.dots)
                 .filter(|it| meet(&line, it));
-            let later =
-                claims.flat_map(|it| images_among(&self.guest, &line.without(it), &withheld));
-            cart.has_removed(&self.shopper, item, &sent, &withheld, &Row::killing(later))
+            let images = (claims.clone())
+                .flat_map(|it| images_among(&self.guest, &line.without(it), &withheld));
+            let waiting = line.waiting_standbys();
+            let later = Later {
+                images: Row::killing(images),
+                has_a_standby: claims.into_iter().any(|it| !it.covers(&waiting)),
+            };
+            cart.has_removed(&self.shopper, item, &sent, &withheld, &later)
         };
         (items(lines).filter(|it| known.has_line(it)))
             .filter(is_spurned)
@@ -157,6 +171,7 @@ impl Attempt {
         // A graft would turn a plain field's number into units.
         let is_plain = |label: &Label| self.terms.plain.contains(label.field);
         let (mut plain, mut parts) = (Vec::new(), vec![dots]);
+        let old = old.before(&old.waiting_standbys());
         for (label, span) in old.live_runs().filter(|it| is_plain(&it.0)) {
             if let Some(assignment) = label.assignment() {
                 let lane = derived_actor(AGAIN, &self.guest, span.lane.0, None).lane(0);

@@ -8,7 +8,7 @@ use cartwheel_protocol::errands::merge::Merge;
 use cartwheel_protocol::{Edit, Found, Read, Write};
 use cartwheel_sim::{Cluster, Host, cart, seconds};
 
-use crate::merge_races::{Door, Errand, login, run};
+use crate::merge_races::{Door, Errand, STEPS, login, run};
 use crate::merges::{read, save, shown, write};
 use crate::nine;
 
@@ -23,6 +23,13 @@ fn mugs(quantity: u32) -> Change {
 fn max() -> Terms {
     Terms {
         takes_larger: true,
+        ..Terms::default()
+    }
+}
+
+fn plain() -> Terms {
+    Terms {
+        plain: [b"mug"[..].into()].into(),
         ..Terms::default()
     }
 }
@@ -83,15 +90,11 @@ fn after_the_heal(cluster: &mut Cluster, host: Host) -> String {
 
 #[test]
 fn a_resent_write_that_both_sides_merge_counts_once_on_any_terms() {
-    let plain = Terms {
-        plain: [b"mug"[..].into()].into(),
-        ..Terms::default()
-    };
     for change in [mugs(2), Change::assigning_number(b"mug"[..].into(), 2)] {
         for (terms, left) in [
             ([Terms::default(), Terms::default()], "5 mug"),
             ([max(), max()], "3 mug"),
-            ([Terms::default(), plain.clone()], "3 mug"),
+            ([Terms::default(), plain()], "3 mug"),
         ] {
             let (mut cluster, _, hosts) = split(3);
             for (host, terms) in hosts.into_iter().zip(terms) {
@@ -167,5 +170,24 @@ fn a_line_that_only_one_attempt_at_a_checkout_took_returns_unless_it_is_removed(
         let found = read(&mut cluster, large, ADA);
         assert_eq!(found.decoded.taken_bytes(), 0, "the records have stayed");
         assert_eq!(shown(&mut cluster, large, ADA), left);
+    }
+}
+
+#[test]
+fn a_stopped_move_and_a_plain_move_back_leave_the_line_in_a_cart() {
+    for steps in 0..STEPS {
+        let (mut cluster, [host, ..]) = nine(&cart(ADA));
+        cluster.run_for(seconds(2));
+        save(&mut cluster, host, cart(GUEST), None, mugs(2));
+        let first = login(Terms::default());
+        {
+            let cluster = &RefCell::new(&mut cluster);
+            Errand::new(first.run(&Door::new(cluster, host), 1 << 40)).advance(steps);
+        }
+        cluster.run_for(seconds(2));
+        merge(&mut cluster, host, [ADA, GUEST], plain());
+        merge(&mut cluster, host, [GUEST, ADA], Terms::default());
+        let carts = [GUEST, ADA].map(|key| shown(&mut cluster, host, key));
+        assert_eq!(carts.concat(), "2 mug", "after {steps} steps");
     }
 }
