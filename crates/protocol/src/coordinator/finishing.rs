@@ -1,6 +1,6 @@
 //! Finishing the merges that have stopped halfway, and that no retry has found.
 //!
-//! The sweep finds their claims. The node then runs the [merge](crate::errands::merge) as a client of itself, and polls it at each reply.
+//! The sweep finds their claims. The node then runs the [merge] as a client of itself, and polls it at each reply.
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;

@@ -240,7 +240,9 @@ impl Checkout {
             let (mut lines, _) =
                 Taking::recall(stored, &self.request).ok_or(Refusal::Unavailable)?;
             let contest = self.contest(stored, &lines, dots.as_ref().map(|it| &it.1));
-            if may_wait && !contest.open.is_empty() && !found.degraded {
+            // A retry also waits for its first attempt, which may be about to cede.
+            let is_open = !contest.open.is_empty() || (dots.is_none() && !contest.lost.is_empty());
+            if may_wait && is_open && !found.degraded {
                 drop((found, lines, permit));
                 may_wait = patience.lasts(door).await;
                 continue;

@@ -442,3 +442,48 @@ fn a_line_that_a_retry_has_sold_goes_to_nobody_else_who_is_not_told_degraded() {
     }
     assert!(returned > 0);
 }
+
+/// A double click. The second attempt reads back before the first has.
+#[test]
+fn a_retry_answers_as_its_first_attempt_does_although_that_has_yet_to_cede() {
+    let mut shop = Shop::open();
+    let [key, _] = shop.carts();
+    let (order, rival) = (checkout(&key, 7), checkout(&key, 1));
+    let cluster = &RefCell::new(&mut shop.cluster);
+    let [mut a, b, _] = shop.hosts.map(|host| Door::new(cluster, host));
+    a.is_behind = true;
+    let mut first = Errand::new(order.run(&a, 1 << 40));
+    first.advance(1);
+    let won = Errand::new(rival.run(&b, 2 << 40)).finish().unwrap();
+    first.advance(1);
+    let mut retry = Errand::new(order.run(&a, 3 << 40));
+    retry.advance(CHECKOUT_STEPS);
+    let answers = [won, first.finish().unwrap(), retry.finish().unwrap()];
+    assert_eq!(answers.map(|it| sold(&it.found)), [4, 0, 0]);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The first attempt stalls after its read, and a pen is added before the retry.
+    #[test]
+    #[should_panic = "a sold line is back"]
+    fn a_line_that_a_retry_has_sold_stays_so_although_the_first_attempt_writes_late() {
+        let mut shop = Shop::open();
+        let [key, _] = shop.carts();
+        let order = checkout(&key, 7);
+        let cluster = &RefCell::new(&mut shop.cluster);
+        let [mut a, b, _] = shop.hosts.map(|host| Door::new(cluster, host));
+        a.is_behind = true;
+        let mut first = Errand::new(order.run(&a, 1 << 40));
+        first.advance(1);
+        let (field, quantity) = (b"pen"[..].into(), 1);
+        let pen = Change::Add { field, quantity };
+        save(&mut cluster.borrow_mut(), b.host, cart(&key), None, pen);
+        let retry = Errand::new(order.run(&b, 2 << 40)).finish().unwrap().found;
+        assert_eq!((sold(&retry), retry.decoded.quantity(b"pen")), (4, 1));
+        first.finish();
+        let left = shown(&mut cluster.borrow_mut(), 0, &key);
+        assert_eq!(left, "", "a sold line is back");
+    }
+}
