@@ -53,7 +53,7 @@ Six saturated one-core nodes changed between the old door and the new every 3 s.
 
 ## Wrong guesses
 
-- That handshakes and checks were the loop. They were a tenth of the messages or less, and went with it.
+- That handshakes and checks were the loop. They were a sixth of the messages or less, and went with it.
 - That a low enough limit at the door would do. The holders' states cost the same for any number of writes.
 
 ## What is left

@@ -53,3 +53,7 @@ In another such pair of runs, read p99 reached 24 s with the new build and 10 s 
 
 For its first seconds a heal makes most reads merge two copies, share them and mend a third. A saturated node has no time for that, and its own clients wait, since it does its peers' work first.
 The simulator's `a_busy_cluster_keeps_up_when_a_data_center_rejoins` still fails. Its nodes have no door and batch nothing, so the first seconds take them into the loop of [an overload](overloads-that-end.md).
+
+## Tests that changed
+
+`commands_take_turns_in_a_cut_off_data_center_whose_owner_has_been_away` needs holders with no backer, so that adds read their lines. It now holds pulls back.
