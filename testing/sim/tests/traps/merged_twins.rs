@@ -175,7 +175,8 @@ fn a_line_that_only_one_attempt_at_a_checkout_took_returns_unless_it_is_removed(
 
 #[test]
 fn a_stopped_move_and_a_plain_move_back_leave_the_line_in_a_cart() {
-    for steps in 0..STEPS {
+    let mut has_stopped_halfway = false;
+    for steps in 0..2 * STEPS {
         let (mut cluster, [host, ..]) = nine(&cart(ADA));
         cluster.run_for(seconds(2));
         save(&mut cluster, host, cart(GUEST), None, mugs(2));
@@ -185,9 +186,12 @@ fn a_stopped_move_and_a_plain_move_back_leave_the_line_in_a_cart() {
             Errand::new(first.run(&Door::new(cluster, host), 1 << 40)).advance(steps);
         }
         cluster.run_for(seconds(2));
+        let carts = [GUEST, ADA].map(|key| shown(&mut cluster, host, key));
+        has_stopped_halfway |= carts == ["2 mug"; 2];
         merge(&mut cluster, host, [ADA, GUEST], plain());
         merge(&mut cluster, host, [GUEST, ADA], Terms::default());
         let carts = [GUEST, ADA].map(|key| shown(&mut cluster, host, key));
         assert_eq!(carts.concat(), "2 mug", "after {steps} steps");
     }
+    assert!(has_stopped_halfway);
 }
