@@ -65,4 +65,4 @@ Six saturated one-core nodes changed between the old door and the new every 3 s.
 ## Tests that changed
 
 - `one_slow_peer_does_not_close_a_nodes_door` now passes. It also counts what is left under way.
-- `links_that_are_too_thin_for_the_load_break_the_limits_but_cause_no_wrong_answer` needs a saved write to check, and its links let only a few through, by luck: 2, 13 and 68 under three seeds at 0.3.0, and now none under its own. It now ends on mended links, so it checks some 600 writes and every final copy.
+- `links_that_are_too_thin_for_the_load_break_the_limits_but_cause_no_wrong_answer` needs a saved write to check, and its links let only a few through: 2, 13 and 68 under three seeds at 0.3.0, and now 0, 0, 2 and 4 under four. We have not traced whether that is more than luck. It now ends on mended links, so it checks some 600 writes and every final copy.
