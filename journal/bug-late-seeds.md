@@ -45,3 +45,16 @@ Seed 4500000000089 is newly late, at 7.9 s, and seed 400000000157 takes 11 ms mo
 
 Three seeds beyond the listed ranges fail for other reasons, as they did before that change. By their histories, 4500000000600 is a delete that saw nothing and dropped no deadline, and 4500000000601 is a retried put that shows again. Both are known issues.
 In 4500000000305 a line outlives its deadline, which was not traced.
+
+## At level 13
+
+The list has 25 seeds, where it had 23, and few are the same. To tell chance from a regression, both builds ran the 6,000 fresh seeds from 79000000.
+
+| | Runs with a late write | Runs in which a read misses a degraded write in its reach |
+|---|--:|--:|
+| `4bbe52b0` | 22 | 3 |
+| `d4711b82` | 27 | 1 |
+
+Five more of about 25 is within chance, so that neither shows nor rules out a small regression. Seed 1927 went from 7.6 to 19.9 s, and was not traced.
+
+The one miss is seed 79003944. A full link was dropping a holder's datagrams to the reader, which [passes for a cut](slow-or-cut.md#what-no-store-can-do). We did not trace why the other holder was not asked, nor the earlier build's three.

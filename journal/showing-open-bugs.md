@@ -39,4 +39,6 @@ No test covers a flood that shares a token, or the processor time of idempotency
 - In the real run, 29 of the 30 carts that were checked had the same owners. So we swamped three owners of 600 nodes until writes went to fallbacks, and kept the hints from them. A read through each node was right, with either kind of read.
   That took ten minutes, so `every_node_finds_the_writes_that_swamped_owners_still_lack` has 45 nodes.
 
+On one machine, 120 real nodes [read right after an overload](overloads-that-end.md#options). A run of `d4711b82` with 300 showed nothing either way. It shared 16 cores with much other work, and had saved only 99 of 240,000 writes 15 s after the overload, too few to read.
+
 **Recovery that sends ten times what differs.** `churn_during_an_outage_moves_no_more_than_twice_what_the_two_do_apart` is the story that once showed it. It passed under eight further seeds.
