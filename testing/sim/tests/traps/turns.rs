@@ -276,7 +276,7 @@ impl Shop {
                     }
                     (Reply::Saved(_), _) => None,
                     (Reply::Refused(refusal), _)
-                        if refusal == Refusal::NeedsARead
+                        if (refusal == Refusal::NeedsARead && self.renews)
                             || (refusal == Refusal::Unavailable && self.is_changing) =>
                     {
                         let read = call.read(self.key.clone());
@@ -545,6 +545,16 @@ fn adds_are_each_told_a_sum_of_their_own_as_a_cut_begins() {
 /// The stand-ins hold a write that the owner did not send them, so each add must read its line.
 #[test]
 fn commands_take_turns_in_a_cut_off_data_center_whose_owner_has_been_away() {
+    assert!(recounts_after_an_owner_has_been_away(false) > 100);
+}
+
+#[test]
+fn commands_take_turns_in_a_cut_off_data_center_whose_owner_has_pulled_what_it_missed() {
+    assert!(recounts_after_an_owner_has_been_away(true) <= 100);
+}
+
+/// An owner that `pulls` the write that it missed backs the stand-ins again.
+fn recounts_after_an_owner_has_been_away(pulls: bool) -> u64 {
     let mut shop = Shop::of(Shape {
         partitions: 1,
         ..Shape::default()
@@ -559,12 +569,13 @@ fn commands_take_turns_in_a_cut_off_data_center_whose_owner_has_been_away() {
         shop.cluster.take_unrecorded(),
         Some((_, Reply::Saved(_)))
     ));
-    // The owner would otherwise pull that write, and back them.
-    shop.cluster.hold(|it| it.is_background());
+    if !pulls {
+        shop.cluster.hold(|it| it.is_background());
+    }
     away.into_iter().for_each(|cut| shop.cluster.mend(cut));
     shop.run_for(seconds(10));
     shop.race(600..800);
-    assert!(shop.cluster.counters().get("recounts") > 100);
+    shop.cluster.counters().get("recounts")
 }
 
 #[test]
