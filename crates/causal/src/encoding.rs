@@ -46,6 +46,7 @@ impl Row {
         if self.is_empty() {
             return Vec::new();
         }
+        crate::Census::count(|it| it.encodes += 1);
         let packed = self.labels.has(Kind::Tickets).then(|| self.packed());
         let Self { labels, runs, .. } = packed.as_ref().unwrap_or(self);
         let has_stamps = !self.stamps.is_empty();
@@ -111,6 +112,7 @@ impl Row {
         if bytes.is_empty() {
             return Ok(Self::default());
         }
+        crate::Census::count(|it| it.decodes += 1);
         let head = take(&mut bytes)?;
         let labels = Labels::decode(head >> 1, &mut bytes)?;
         let (mut has_notes, mut stamps) = (head & 1 == 1, None);
