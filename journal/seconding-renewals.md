@@ -3,7 +3,7 @@
 *2027-01-09. Status: current, from level 13.*
 
 **Decision.** A home stores a plain `EXPIRE` that renews a deadline only once another owner has, and the key's next writes wait. An owner at which the cart had expired turns it back, and the entry voids it and reads.
-The wait is skipped within 0.1 s of the last renewal, and ends after 0.3 s.
+The wait is skipped within 0.1 s of the last renewal, and ends when the write turns short.
 
 ## The problem
 
@@ -26,8 +26,17 @@ Only the last was built.
 The last is nearly exact, and needs no state. A shorter deadline has seen the renewal before it. If renewals follow each other within 0.1 s, one of them falls within any lifetime that is longer, and then holds as a concurrent renewal does.
 So only a lifetime of under 0.1 s can be missed, and `EXPIRE` counts in seconds.
 
-The wait ends after 0.3 s, since the writes behind it would lose their turns at 0.4 s, and turns must hold as a cut begins. Turning the write back at that point would give each renewal two more rounds and a read in an overload.
-So a home that is out of touch stores it, as in any split, and the entry still voids it if a late answer objects.
+What is left needs a `PEXPIRE` of under 0.1 s from another data center, which the home has missed although its own last renewal got through. The renewal is then stored, and shows until its entry has voided it.
+If the entry crashes first, it holds, like any saved renewal that is concurrent with a shorter deadline.
+
+The wait ends when the write turns short, since a write must be saved on any W nodes. The renewal then holds, as in any split. The key's next writes need the same owners, so waiting behind it costs them nothing,
+provided that they age meanwhile.
+
+## Wrong guesses
+
+- That the wait had to end after 0.3 s, since the writes behind it would lose their turns at 0.4 s. That limit is for a delta that waits for the home's own device, and no entry leaves a keeper that answers.
+  With the other owners paused for 0.4 s and a crash of the entry, an `EXPIRE` of an expired cart stayed, and took the next add with it.
+- That turning the write back after 0.3 s would do. On paper, it voids the deadline just as a cut begins, when the read for a new one may be refused.
 
 ## Cost
 
@@ -43,4 +52,4 @@ These are 300 adds with a renewal, each to an idle cart, on the simulator's regi
 ## Tests
 
 `an_unanswered_renewal_through_an_owner_that_missed_an_expiry_brings_no_line_back` was expected to fail. `such_a_renewal_brings_no_line_back_whenever_it_is_read_or_its_home_crashes` tries 30 moments for each.
-`turns/renewals.rs` races other commands with the wait. Three rules have planted bugs.
+`turns/renewals.rs` races other commands with the wait. Five rules have planted bugs. `such_a_renewal_takes_no_later_add_although_the_other_owners_are_late` is the loss above.

@@ -92,8 +92,6 @@ pub(crate) mod serve {
     pub const LONG_ROUND_TRIP: Duration = millis(400);
     /// A write that takes turns keeps to its owner until that has been late for this long. A busy one is often late for less.
     pub const TURNS_PATIENCE: Duration = millis(400);
-    /// A home waits so long at most for a second owner to take a renewal. The key's other writes wait too, and must keep their turns.
-    pub const SECOND_OWNERS_PATIENCE: Duration = millis(300);
     /// By so long after one node has heard of a new keeper, the former one has too, unless it is out of reach.
     pub const SUCCESSION_LIFE: Duration = millis(30_000);
     /// A witness that stalls for less than this is not left, unless the next is far. Another would add an actor to rows for good.

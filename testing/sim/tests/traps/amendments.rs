@@ -404,21 +404,63 @@ fn such_a_renewal_brings_no_line_back_whenever_it_is_read_or_its_home_crashes() 
     }
 }
 
-/// The home has stored it by the time that another owner objects.
+/// The renewal is for no cart, and its entry crashes before it could void that.
 #[test]
-fn such_a_renewal_is_taken_back_if_no_second_owner_has_answered_in_time() {
+fn such_a_renewal_takes_no_later_add_although_the_other_owners_are_late() {
+    for pause in [200, 400, 700, 1000].map(millis) {
+        let key = cart("k");
+        let (mut cluster, [a, b, c]) = with_a_missed_expiry(&key);
+        let [entry, _] = neighbours(&cluster, c);
+        [a, b].into_iter().for_each(|it| cluster.pause(it));
+        cluster.begin_unrecorded(entry, renewal(&key, None, seconds(20)));
+        cluster.run_for(pause);
+        cluster.crash(entry);
+        [a, b].into_iter().for_each(|it| cluster.resume(it));
+        cluster.release();
+        cluster.run_for(seconds(5));
+        cluster.save(c, &key, add("pen", 1));
+        cluster.run_for(seconds(30));
+        assert_eq!(cluster.shows(a, &key), "1 pen", "after {pause:?}");
+    }
+}
+
+#[test]
+fn such_a_renewal_is_taken_back_by_a_second_owner_that_is_late() {
     let key = cart("k");
     let (mut cluster, [a, b, c]) = with_a_missed_expiry(&key);
     [a, b].into_iter().for_each(|it| cluster.pause(it));
     cluster.begin_unrecorded(c, renewal(&key, Some("pen"), seconds(20)));
-    assert!(cluster.run_until(seconds(1), |it| it.stored(c, &key).has_line(b"pen")));
+    cluster.run_for(millis(500));
     [a, b].into_iter().for_each(|it| cluster.resume(it));
+    assert_taken_back(&mut cluster, a, &key);
+    assert_eq!(cluster.counters().get("renewals_turned_back"), 1);
+}
+
+/// The home has stored it by the time that another owner objects.
+#[test]
+fn such_a_renewal_is_taken_back_if_it_came_too_soon_after_the_last_to_wait() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    cluster.run_for(seconds(2));
+    mug_for(seconds(10), &mut cluster, a, &key);
+    cluster.run_for(millis(200));
+    cluster.begin_unrecorded(c, renewal(&key, None, seconds(10)));
+    cluster.run_for(millis(35));
+    assert!(cluster.take_unrecorded().is_some());
+    cluster.hold(move |item| item.to == c && item.from != c && item.may_bring_write());
+    give_deadline(&mut cluster, a, &key, millis(10));
+    cluster.run_for(millis(10));
+    cluster.begin_unrecorded(c, renewal(&key, Some("pen"), seconds(20)));
+    assert_taken_back(&mut cluster, a, &key);
+    assert_eq!(cluster.counters().get("renewals_turned_back"), 0);
+}
+
+fn assert_taken_back(cluster: &mut Cluster, reader: Host, key: &Key) {
     cluster.run_for(seconds(1));
     let Some((_, Reply::Saved(saved))) = cluster.take_unrecorded() else {
         panic!("it was not saved");
     };
     assert_eq!(saved.renewed, Some(Renewed::InDoubt));
-    assert_eq!(cluster.counters().get("renewals_turned_back"), 0);
     cluster.release();
-    assert_eq!(cluster.shows(a, &key), "1 pen");
+    assert_eq!(cluster.shows(reader, key), "1 pen");
 }

@@ -33,7 +33,7 @@ pub(super) struct Copies {
     /// The home merged it as a voter, within [`ACKNOWLEDGEMENT_LIFE`]. A voter that confirms it and then loses its disk
     /// gets it back from there before it votes again. Otherwise only confirmations that came as soon make it full.
     is_kept: bool,
-    is_short: bool,
+    pub is_short: bool,
     /// The home has failed to back it. That is final, since each change has every copy sent again.
     is_unbacked: bool,
     /// It only widens, for the same reason.

@@ -111,7 +111,7 @@ impl Saving {
             delta.checks.needs_a_second = turn.partitions.of(turn.partition_of(key)).is_owner
                 && expiry::Renewal::needs_a_second(&copy, &row);
             if delta.checks.needs_a_second {
-                self.shared.unseconded.add(key, turn.now);
+                self.shared.unseconded.add(key);
             }
         }
         let (partition, mut findings) = (turn.partition_of(key), Findings::default());
@@ -334,9 +334,9 @@ impl Saving {
         writes.map(|(id, _)| *id)
     }
 
-    /// Since when this node's copy has lacked a delta that waits for a second owner.
-    pub fn unseconded_since(&self, key: &Key) -> Option<Time> {
-        self.shared.unseconded.since(key)
+    /// Whether this node's copy lacks a delta that waits for a second owner.
+    pub fn has_unseconded(&self, key: &Key) -> bool {
+        self.shared.unseconded.has(key)
     }
 
     pub fn is_unsaved(&self, write: Id) -> bool {
@@ -411,15 +411,6 @@ impl Write {
             }
         }
         self.copies.forget_past_lives(turn.peers);
-        if self.delta.checks.needs_a_second {
-            match seconding::awaited_until(turn, &self.copies, self.came) {
-                Some(until) => shared.wake.by(until),
-                None => {
-                    self.delta.checks.needs_a_second = false;
-                    shared.unseconded.remove(&self.delta.parcel.key);
-                }
-            }
-        }
         if self.entry.is_some() {
             match self.copies.verdict(turn) {
                 Some(saved) => {
@@ -432,6 +423,12 @@ impl Write {
                 None if turn.peers.are_founders_meeting() => shared.wake.by(turn.now + PROBE_PAUSE),
                 None => self.press(turn, shared),
             }
+        }
+        if self.delta.checks.needs_a_second
+            && (self.entry.is_none() || !seconding::is_awaited(turn, &self.copies))
+        {
+            self.delta.checks.needs_a_second = false;
+            shared.unseconded.remove(&self.delta.parcel.key);
         }
         let is_cut_off = !self.copies.make_up_numbers(turn);
         if is_cut_off && self.copies.is_rejected() {

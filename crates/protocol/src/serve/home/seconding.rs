@@ -6,37 +6,37 @@
 use cartwheel_ring::Key;
 
 use super::copies::Copies;
+use crate::Map;
 use crate::serve::{Standing, Turn};
-use crate::timing::serve::SECOND_OWNERS_PATIENCE;
-use crate::{Map, Time};
 
-/// For each key, how many such deltas there are, and since when there have been any. They are among the writes that are being saved.
+/// For each key, how many such deltas there are. They are among the writes that are being saved.
 #[derive(Default)]
-pub(super) struct Unseconded(Map<Key, (usize, Time)>);
+pub(super) struct Unseconded(Map<Key, usize>);
 
 impl Unseconded {
-    pub fn add(&mut self, key: &Key, now: Time) {
-        self.0.entry(key.clone()).or_insert((0, now)).0 += 1;
+    pub fn add(&mut self, key: &Key) {
+        *self.0.entry(key.clone()).or_default() += 1;
     }
 
     pub fn remove(&mut self, key: &Key) {
         match self.0.get_mut(key) {
-            Some((count @ 2.., _)) => *count -= 1,
+            Some(count @ 2..) => *count -= 1,
             _ => _ = self.0.remove(key),
         }
     }
 
-    pub fn since(&self, key: &Key) -> Option<Time> {
-        self.0.get(key).map(|(_, since)| *since)
+    pub fn has(&self, key: &Key) -> bool {
+        self.0.contains_key(key)
     }
 }
 
-/// Until when a delta that `came` then is to go on waiting. With no second owner in reach it is stored, as in any split.
-pub(super) fn awaited_until(turn: &Turn, copies: &Copies, came: Time) -> Option<Time> {
+/// Whether a delta is to go on waiting. One that is short must be saved without a second owner, as in any split. Until then the
+/// key's next writes could not be saved either, so they lose little by waiting.
+pub(super) fn is_awaited(turn: &Turn, copies: &Copies) -> bool {
     let mut others = copies.targets[..copies.owners.len()].iter();
     let may_come = others.any(|it| {
-        it.node != turn.me && !it.has_stored() && it.standing(turn.peers) <= Standing::Late
+        it.node != turn.me && !it.has_stored() && it.standing(turn.peers) != Standing::Silent
     });
     let has_come = copies.voters(turn.me).any(|it| it.node != turn.me);
-    Some(came + SECOND_OWNERS_PATIENCE).filter(|until| turn.now < *until && may_come && !has_come)
+    may_come && !has_come && !copies.is_short
 }

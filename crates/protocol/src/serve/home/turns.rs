@@ -58,6 +58,8 @@ struct Line {
     others: Vec<(Asker, Step)>,
     /// While the first edit waits for the row to be read from the device.
     cold: Option<store::Hold>,
+    /// When it was last found to be waiting for a second owner.
+    unseconded_at: Option<Time>,
 }
 
 struct Holder {
@@ -123,7 +125,7 @@ impl Turns {
     ) -> Option<Step> {
         let has_room = self.waiting < MAX_WAITING;
         let Some(claim) = step.claim() else {
-            if saving.unseconded_since(step.key()).is_some() {
+            if saving.has_unseconded(step.key()) {
                 self.lines.entry(step.key().clone()).or_default();
                 self.due.push(step.key().clone());
             }
@@ -234,9 +236,9 @@ impl Turns {
                 continue;
             };
             let waited = line.len();
-            let unmerged_since = (replica.unmerged_since(&key)).or(saving.unseconded_since(&key));
             let look_again = (line.held_until(turn, numbering))
-                .or_else(|| line.advance(turn, &key, unmerged_since, &mut next));
+                .or_else(|| line.await_second(turn.now, saving.has_unseconded(&key)))
+                .or_else(|| line.advance(turn, &key, replica.unmerged_since(&key), &mut next));
             self.waiting -= waited - line.len();
             match look_again {
                 Some(at) => self.wake.by(at),
@@ -279,6 +281,19 @@ impl Line {
         // However many edits it has in line, the others wait for it once.
         (self.edits.make_contiguous()).sort_by_key(|((entry, _), _)| *entry == slow);
         None
+    }
+
+    /// Says when to look again. The deltas age meanwhile, since it is their own owners that they wait for.
+    fn await_second(&mut self, now: Time, is_awaited: bool) -> Option<Time> {
+        if let Some(at) = self.unseconded_at {
+            for (_, step) in self.edits.iter_mut().chain(&mut self.others) {
+                if let Step::Save(save) = step {
+                    save.waited = save.waited.saturating_add(now - at);
+                }
+            }
+        }
+        self.unseconded_at = is_awaited.then_some(now);
+        self.unseconded_at
     }
 
     /// Lets the next requests have a key that is free. Says when to look again, unless it is left free.

@@ -87,3 +87,26 @@ fn a_write_whose_client_goes_before_its_dots_come_gives_no_deadline_and_leaves_n
         assert_eq!((row.has_line(DEADLINE), row.gaps()), (false, 0));
     }
 }
+
+#[test]
+fn commands_behind_a_renewal_are_answered_in_time_as_the_other_owners_disks_turn_slow() {
+    for fsync in [500, 900, 1100, 1500, 60_000].map(millis) {
+        let mut shop = Shop::with_agreed_clocks();
+        shop.renew_an_idle_cart("k");
+        for owner in shop.cluster.owners(&shop.key) {
+            if owner != shop.entries[0] {
+                shop.cluster.slow_disk(owner, fsync);
+            }
+        }
+        for entry in [0, 1, 2, 1] {
+            shop.send(entry, &[Add(0)]);
+            shop.run_for(millis(150));
+        }
+        shop.assert_one_redis();
+        for call in &shop.calls {
+            let took = call.ended.as_ref().unwrap().0 - call.began;
+            assert!(took < seconds(2), "{fsync:?}: {:?}", shop.calls);
+        }
+        assert_eq!(shop.cluster.counters().get("turns_lost"), 0, "{fsync:?}");
+    }
+}
