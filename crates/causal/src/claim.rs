@@ -20,6 +20,7 @@
 //! Attempts on two sides of a split see none of each other's claims, and both go ahead. Otherwise every read must include all
 //! that was saved before it. `tests/merges.rs` tries every order of these steps, and `tests/split_merges.rs` adds the splits.
 
+mod passed_on;
 mod receiver;
 mod unfinished;
 
@@ -201,6 +202,13 @@ impl Attempt {
         (self.held.as_ref()).is_some_and(|held| meet(&held.claim.dots, dots))
     }
 
+    /// The `guest`'s cart without the lines, and parts of lines, that it has not set out to move.
+    pub fn claimed_in(&self, guest: &Row) -> Row {
+        let lines = live_lines(guest, &Terms::default());
+        let claimed = (self.held.as_ref()).map_or_else(Row::default, |it| it.claim.dots.clone());
+        (guest.before(&lines.without(&claimed))).stamped_as_in(guest)
+    }
+
     /// Whether its last step leaves a line with the guest that a later attempt could move.
     pub fn is_in_doubt(&self) -> bool {
         self.is_in_doubt
@@ -267,6 +275,10 @@ impl Attempt {
         let standing = match held.map(|held| held.standing) {
             Some(Standing::Proposed(ballot)) => Standing::Accepted(ballot),
             Some(_) => {
+                let ending = self.passed_on(cart, lines, &ours).ending;
+                if !ending.is_empty() {
+                    return Step::Claim(ending);
+                }
                 // Opposite merges that have stopped halfway would wait for each other for good.
                 self.is_in_doubt =
                     (cart.is_degraded || ours.len() == 1) && !self.doubtful(cart, lines).is_empty();

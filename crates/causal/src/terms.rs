@@ -113,6 +113,13 @@ fn copied(original: Option<Line>, units: i64) -> (i64, Timestamp) {
     (number, time.unwrap_or_default())
 }
 
+/// What a `plain` merge brings of a line that shows a number, and has this `graft`. Its dot is the same at every level.
+pub(crate) fn copy_of(line: Line, graft: &Row) -> Row {
+    let field = line.field;
+    let (number, time) = copied(Some(line), 0);
+    copy(field, number, time, graft)
+}
+
 /// Assigns a number in place of the units in `part`.
 fn copy(field: &[u8], number: i64, timestamp: Timestamp, part: &Row) -> Row {
     let (bits, value) = (number.cast_unsigned(), number.to_string());

@@ -38,7 +38,7 @@ impl Receiver {
     ///
     /// Those that it has moved on count as delivered. But they may have come back, and a lowering may have taken them in their new
     /// dots. So they do not if the line has lost units that are `withheld`, and that came `later` than the first move. Nor
-    /// do they if it has gained a standby that waits, which is in no graft.
+    /// do they if a standby, which is in no graft, waits in a line that no earlier attempt has claimed.
     fn has_removed(
         &self,
         key: &[u8],
@@ -68,6 +68,40 @@ impl Receiver {
 }
 
 impl Attempt {
+    /// The claims of other attempts for its cart.
+    pub(super) fn earlier<'a>(&self, ours: &[&'a Entry]) -> impl Iterator<Item = &'a Entry> {
+        let own = self.held.as_ref().map(|it| it.dot);
+        ours.iter().copied().filter(move |it| Some(it.dot) != own)
+    }
+
+    /// What a `line` has gained since any earlier claim on it. None if there is no such claim.
+    fn later_in(&self, line: &Row, ours: &[&Entry]) -> Option<Row> {
+        let claims = self.earlier(ours).map(|it| &it.claim.dots);
+        let live = Row::killing(line.live_spans());
+        (claims
+            .filter(|it| meet(&live, it))
+            .map(|it| live.without(it)))
+        .reduce(|a, b| a.merge(&b))
+    }
+
+    /// The standbys that have come to wait behind a half-moved line, with those of their details. They are in no graft, and may be
+    /// all that is left of that line, if it has gone round. So they stay, and show once it has left.
+    fn latecomers_waiting(&self, lines: &Row, ours: &[&Entry]) -> Row {
+        let waiting = among(lines, &lines.waiting_standbys());
+        let mut staying = Vec::from_iter(
+            waiting
+                .labels
+                .iter()
+                .filter(|it| is_item(it.field))
+                .filter_map(|label| {
+                    let whole = with_details(lines, &[label.field]);
+                    let later = among(&waiting, &self.later_in(&whole, ours)?);
+                    (!later.labels.states_of(label.field).is_empty()).then(|| later.seen())
+                }),
+        );
+        Row::merge_all(&mut staying)
+    }
+
     /// The items whose graft would bring nothing, since the cart has removed those very dots, or lowered them away.
     fn spurned<'a>(&self, cart: &Receiver, lines: &'a Row, ours: &[&Entry]) -> Vec<&'a [u8]> {
         let whole = lines.graft(&self.guest);
@@ -89,20 +123,20 @@ impl Attempt {
         let is_spurned = |item: &&[u8]| {
             let [sent, withheld] = [&sent, &withheld].map(|it| it.only_fields([*item].into_iter()));
             let line = lines.only_fields([*item].into_iter());
-            let claims = ours
-                .iter()
-                .map(|it| &it.claim.dots)
-                .filter(|it| meet(&line, it));
-            let images = (claims.clone())
-                .flat_map(|it| images_among(&self.guest, &line.without(it), &withheld));
-            let waiting = line.waiting_standbys();
+            // The retry that has left a line here has ended its claim. So without one, any of the line may have come later.
+            let later = self.later_in(&line, ours);
             let later = Later {
-                images: Row::killing(images),
-                has_a_standby: claims.into_iter().any(|it| !it.covers(&waiting)),
+                has_a_standby: later.is_none() && !line.waiting_standbys().is_empty(),
+                images: Row::killing(images_among(
+                    &self.guest,
+                    later.as_ref().unwrap_or(&line),
+                    &withheld,
+                )),
             };
             cart.has_removed(&self.shopper, item, &sent, &withheld, &later)
         };
-        (items(lines).filter(|it| known.has_line(it)))
+        let passed_on = self.passed_on(cart, lines, ours).lines;
+        (items(lines).filter(|it| known.has_line(it) && !passed_on.has_line(it)))
             .filter(is_spurned)
             .collect()
     }
@@ -113,9 +147,10 @@ impl Attempt {
         let mut staying = self.spurned(cart, lines, ours);
         staying.extend(self.doubtful(cart, lines));
         Row::killing(with_details(lines, &staying).live_spans())
+            .merge(&self.latecomers_waiting(lines, ours))
     }
 
-    /// The part of a `graft` that is for spurned lines. Those stay whole, so any new unit of theirs would be in both carts.
+    /// The part of a `graft` that is for lines that have been passed on, or spurned. The latter stay whole, so any new unit of theirs would be in both carts.
     pub(super) fn unwanted(
         &self,
         cart: &Receiver,
@@ -123,7 +158,10 @@ impl Attempt {
         ours: &[&Entry],
         graft: &Row,
     ) -> Row {
-        Row::killing(with_details(graft, &self.spurned(cart, lines, ours)).live_spans())
+        let passed_on = self.passed_on(cart, lines, ours).lines;
+        let mut unwanted = self.spurned(cart, lines, ours);
+        unwanted.extend(items(lines).filter(|it| passed_on.has_line(it)));
+        Row::killing(with_details(graft, &unwanted).live_spans())
     }
 
     pub(super) fn doubtful<'a>(&self, cart: &Receiver, lines: &'a Row) -> Vec<&'a [u8]> {
@@ -151,11 +189,7 @@ impl Attempt {
         ours: &[&Entry],
     ) -> Option<Step> {
         let mut spurned = self.spurned(cart, lines, ours);
-        let own = self.held.as_ref()?.dot;
-        for earlier in ours
-            .iter()
-            .filter(|it| it.dot != own && it.claim.request == self.request())
-        {
+        for earlier in (self.earlier(ours)).filter(|it| it.claim.request == self.request()) {
             let retried = among(lines, &earlier.claim.dots);
             spurned.retain(|item| !retried.has_line(item));
         }

@@ -335,7 +335,7 @@ impl Merge {
                     let mut carried = Carried::default();
                     if attempt.sends_every_line {
                         (graft, carried) =
-                            self.sending(&graft, &carts.guest, carts.shopper.as_ref());
+                            self.sending(attempt, &graft, &carts.guest, carts.shopper.as_ref());
                     }
                     if let Some(shopper) = &carts.shopper {
                         let limit = door.max_cart_bytes();
@@ -389,14 +389,25 @@ impl Merge {
     }
 
     /// What to save of a graft, and the receipts that go with that.
-    fn sending(&self, graft: &Row, guest: &Found, shopper: Option<&Found>) -> (Row, Carried) {
+    fn sending(
+        &self,
+        attempt: &Attempt,
+        graft: &Row,
+        guest: &Found,
+        shopper: Option<&Found>,
+    ) -> (Row, Carried) {
         let unread = Row::default();
         let carts = cartwheel_causal::Carts {
             source: self.guest.as_bytes(),
             guest: &guest.decoded,
             shopper: shopper.map_or(&unread, |it| &it.decoded),
         };
-        let sent = self.terms.sending(graft, carts);
+        // A plain number is copied as its line shows it, so what stays behind must not be in that line.
+        let claimed = cartwheel_causal::Carts {
+            guest: &attempt.claimed_in(&guest.decoded),
+            ..carts
+        };
+        let sent = self.terms.sending(graft, claimed);
         let carried = Carried::of(&guest.attempts, carts, &self.cart, &sent);
         (sent, carried)
     }

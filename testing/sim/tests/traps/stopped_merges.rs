@@ -129,3 +129,35 @@ fn moving_half_moved_lines_back_does_not_double_them() {
     );
     assert_eq!(in_the_end(&mut cluster), ["4 mug", ""]);
 }
+
+fn plain_mugs() -> Terms {
+    Terms {
+        plain: [b"mug"[..].into()].into(),
+        ..Terms::default()
+    }
+}
+
+#[test]
+fn a_half_moved_plain_number_that_comes_back_through_a_third_cart_counts_once() {
+    let (mut cluster, [a, ..]) = cluster();
+    add(&mut cluster, a, GUEST, "mug", 4);
+    stop(&mut cluster, a, plain_mugs(), STEPS - 1);
+    for (from, to) in [(ADA, "later"), ("later", GUEST)] {
+        let mut onward = login(Terms::default());
+        (onward.guest, onward.cart) = (cart(from), cart(to));
+        run(&mut cluster, a, &onward).unwrap();
+    }
+    assert_eq!(shown(&mut cluster, a, GUEST), "8 mug");
+    run(&mut cluster, a, &login(plain_mugs())).unwrap();
+    assert_eq!(in_the_end(&mut cluster), ["", "4 mug"]);
+}
+
+#[test]
+fn the_sweep_copies_a_plain_number_without_the_add_that_it_leaves_behind() {
+    let (mut cluster, [a, ..]) = cluster();
+    add(&mut cluster, a, GUEST, "mug", 4);
+    stop(&mut cluster, a, plain_mugs(), STEPS - 2);
+    assert_eq!(shown(&mut cluster, a, ADA), "");
+    add(&mut cluster, a, GUEST, "mug", 1);
+    assert_eq!(in_the_end(&mut cluster), ["1 mug", "4 mug"]);
+}
