@@ -132,6 +132,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Edits after a merge](edits-after-a-merge.md) (superseded): a replica that has the move turns the edit back, and its entry spares the shopper's units. With the proof of what a split hides.
 - [A merge takes nothing back](taking-nothing-back.md): corrections guessed which came first, and a wrong guess lost a line. A merge now takes the tokens of the writes that it is to follow.
 - [A merge sends every line](sending-every-line.md): `max` and `plain` counted on a line of the shopper's that might have gone. They now decide only what yields to it.
+- [A half-moved line counts once, however it comes back](lines-that-go-round.md): a retry copied a plain number that held its own first copy. It now first ends what has been passed on.
 - [A graft carries receipts](carried-receipts.md): the shopper's cart pairs the twins of a retried add itself.
 - [A checkout hides its lines](hiding-taken-lines.md): what only one attempt took keeps its dots, so a removal still finds it.
 - [Details that pile up](old-details.md) (withdrawn): a second write removed a line's oldest details, which let a clock choose what is kept.

@@ -55,11 +55,8 @@ A removal with a context from before the merge now leaves the guest's line, as i
 - That a retry could work its tickets out afresh. After the shopper had lowered the line, the retry found nothing of her own, ended the tickets and raised the quantity.
 - That one ticket for each unit is always right. Tickets also take the units that pay what a line owes, so such a line gets only as many as it shows.
 - That a line which is always sent can never be lost. A move stopped halfway, and its line was moved back as `plain`, where it waited behind the original. The first move's retry took its own copy for delivered, and ended both.
-  No search found that. It came from reading a seed that had doubled a line. Such a line now stays where it is, and `no_line_is_lost_whichever_is_finished_first` tries each pair of terms in 16 orders.
+  No search found that. It came from reading a seed that had doubled a line. Such a line [is now kept](lines-that-go-round.md), and `no_line_is_lost_whichever_is_finished_first` tries each pair of terms in 16 orders.
 
 ## What remains
-
-A `plain` number is copied as one value, so a retry cannot tell which part of it is its own first copy come back. One seed of 7,000 doubled a line so (300000882337 at `86364e8e`).
-The retry could leave out the units that derive from an earlier claim's copy. That is not built.
 
 Where the shopper's quantity is below zero, `max` adds units that pay her debt. Those stay if the debt is removed out of sight, and a retry after she has lowered the line can pay again. Both leave too much, and lose nothing.
