@@ -1,19 +1,22 @@
 //! What a checkout has taken out of a cart. The cart keeps that for a while, so that a retry is given the same lines.
 //!
 //! ```text
-//! taking = tag until:8 request:16 [length (lane start units)*] row
+//! taking = tag until:8 request:16 [ballot] [length (lane start units)*] [row]
 //! ```
 //!
-//! One that hides its lines lists their dots in front of them, since each read and write of the cart needs those.
+//! One that hides its lines lists their dots in front of them, since each read and write of the cart needs those. It leaves the row
+//! out if another of its request lists the same dots.
 //!
 //! A taking is a value in a reserved field. No context has its dot, so no client's write ends it. The sweep does, or a later checkout.
 //!
-//! Attempts at one request that see none of each other's records may take different lines, and nobody knows which answer the client
-//! got. So only what they all took is the request's. A checkout therefore does not end its lines, as a removal would: reads
-//! [hide](Row::hiding_moves) what every attempt took, and that dies with the records. The rest shows under the dots that it always
-//! had, so any write that has seen it still removes it.
+//! Attempts at one request may read different lines. Those that reach a majority [agree](ballots) on a verdict. One that does not
+//! records its **answer**, which has no ballot. Nobody knows which answer the client got, so only what the verdict and all answers have
+//! is the request's. A checkout therefore does not end its lines, as a removal would: reads [hide](Row::hiding_moves) them, and they die
+//! with the records. The rest shows under the dots that it always had, so any write that has seen it still removes it.
 //!
 //! Below level 13 a checkout ends its lines at once, and the sweep [puts the rest back](Taking::putting_back) under new dots.
+
+mod ballots;
 
 use std::cell::LazyCell;
 
@@ -21,18 +24,19 @@ use crate::encoding::{put, take};
 use crate::moves::{among, meet};
 use crate::{Assignment, Change, Dot, MOVES_FIELD, Plan, Row, Span, TAKINGS_FIELD, Timestamp};
 use crate::{Dots, Lane, details_of, is_item};
+pub use ballots::{Ballot, Rival, Standing};
 
 /// A retry may come after two minutes, and then take a while.
 const KEPT_FOR_MS: u64 = 300_000;
 /// One of these is stored in front of a taking, which is thus never a whole number.
 const HIDING_TAG: u8 = b'h';
 const ENDING_TAG: u8 = b'k';
+/// It hides its lines too.
+const BALLOT_TAG: u8 = b'b';
 /// Stands for the request in a record that has only [aliases](Taking::noting_twins).
 const TWINS: &[u8; 16] = &[0; 16];
 /// A checkout leaves so many bytes of old records to the sweep, which waits for those beyond a split.
 const MOST_BYTES_LEFT: usize = 64 << 10;
-/// A request that has so many records gets no further [seal](Taking::sealing).
-const MOST_RECORDS: usize = 8;
 
 /// One attempt's, as a row has it.
 pub struct Taking<'a> {
@@ -40,6 +44,7 @@ pub struct Taking<'a> {
     until: Timestamp,
     /// A hash of the idempotency key.
     request: &'a [u8; 16],
+    ballot: Option<Ballot>,
     /// Empty unless it hides.
     listed: &'a [u8],
     lines: &'a [u8],
@@ -49,14 +54,14 @@ pub struct Taking<'a> {
 
 /// What the attempts at one request have taken.
 struct Comparison {
-    /// The lines that any of them has.
+    /// The lines that any of those that count has.
     all: Row,
     /// The dots of those that not all of them have, as dead.
     doubtful: Row,
 }
 
 impl<'a> Taking<'a> {
-    /// The change that records that a request has taken these lines. Whatever else its write removes, it leaves them live.
+    /// The change that records an answer with these lines. Whatever else its write removes, it leaves them live.
     pub fn recording(request: &[u8; 16], lines: &Row, now: Timestamp) -> Change {
         assigning(HIDING_TAG, request, lines, now)
     }
@@ -73,13 +78,14 @@ impl<'a> Taking<'a> {
     pub fn noting_twins(cart: &'a Row, aliases: &Row) -> Row {
         let is_dead = |it: &Span| cart.is_dead(it.first());
         let dead = Row::killing(aliases.aliased_spans().filter(is_dead));
+        let note = |until| encode(ENDING_TAG, until, TWINS, None, &[], Some(aliases));
         let has_one = |it: &Self| meet(&it.taken(), &dead);
         let takings = Self::all_in(cart).filter(|it| !dead.is_empty() && has_one(it));
         takings
             .map(|it| it.until)
             .max()
             .map_or_else(Row::default, |until| {
-                let (timestamp, value) = (until, &encode(ENDING_TAG, TWINS, aliases, until)[..]);
+                let (timestamp, value) = (until, &note(until)[..]);
                 Row::assigning(
                     TAKINGS_FIELD,
                     Assignment { timestamp, value },
@@ -116,9 +122,13 @@ impl<'a> Taking<'a> {
     fn decode(dots: Span, stored: &'a [u8]) -> Option<Self> {
         let (tag, rest) = stored.split_first()?;
         let (until, rest) = rest.split_first_chunk()?;
-        let (request, mut rest) = rest.split_first_chunk()?;
+        let (request, rest) = rest.split_first_chunk()?;
+        let (ballot, mut rest) = match *tag {
+            BALLOT_TAG => Ballot::decode(rest).map(|(ballot, rest)| (Some(ballot), rest))?,
+            _ => (None, rest),
+        };
         let length = match *tag {
-            HIDING_TAG => take(&mut rest).ok()?.try_into().ok()?,
+            HIDING_TAG | BALLOT_TAG => take(&mut rest).ok()?.try_into().ok()?,
             ENDING_TAG => 0,
             _ => return None,
         };
@@ -127,9 +137,10 @@ impl<'a> Taking<'a> {
             dots,
             until: Timestamp(u64::from_be_bytes(*until)),
             request,
+            ballot,
             listed,
             lines,
-            hides: *tag == HIDING_TAG,
+            hides: *tag != ENDING_TAG,
         })
     }
 
@@ -154,13 +165,39 @@ impl<'a> Taking<'a> {
         noted.fold(own, |all, it| all.merge(&it.row()))
     }
 
+    /// Until a request is decided, its leading bid counts.
     fn compare(attempts: &[Self], twins: &Row) -> Comparison {
-        let each = Vec::from_iter(attempts.iter().map(Self::row));
+        let row_of = |own: &Self| {
+            let has_it = |it: &&Self| it.hides && it.listed == own.listed && !it.lines.is_empty();
+            let other = attempts
+                .iter()
+                .find(has_it)
+                .filter(|_| own.lines.is_empty());
+            other.unwrap_or(own).row()
+        };
+        let mut each = Vec::from_iter(Self::deciding(attempts).map(row_of));
+        if each.is_empty() {
+            each.extend(attempts.iter().max_by_key(|it| it.ballot).map(row_of));
+        }
         let all = each.iter().fold(twins.clone(), |all, it| all.merge(it));
         let live = Row::killing(all.live_spans());
         let missed = each.iter().map(|it| live.without(&all.and_twins(it)));
         let doubtful = Row::merge_all(&mut Vec::from_iter(missed));
         Comparison { all, doubtful }
+    }
+
+    /// The dots that are a request's, and those that only some of its answers have. Until it is decided it has those of every bid.
+    fn hidden_by<'b>(attempts: &[Self], twins: impl Fn() -> &'b Row) -> (Vec<Span>, Row) {
+        let mut deciding = Self::deciding(attempts);
+        let listed = match (deciding.next(), deciding.next()) {
+            (None, _) => attempts.iter().flat_map(Self::listed).collect(),
+            (Some(only), None) if only.hides => only.listed().collect(),
+            _ => {
+                let Comparison { all, doubtful } = Self::compare(attempts, twins());
+                return (all.without(&doubtful).live_spans().collect(), doubtful);
+            }
+        };
+        (listed, Row::default())
     }
 
     /// The dots that are hidden for the requests that are `heeded`, as dead. `cart` must be as it is stored.
@@ -172,17 +209,12 @@ impl<'a> Taking<'a> {
         let hiding = Self::by_request(&all).filter(|it| it.iter().any(|it| it.hides));
         let (mut taken, mut heeded, mut doubtful) = (Vec::new(), Vec::new(), Vec::new());
         for attempts in hiding {
-            let first = taken.len();
-            if let [only] = attempts {
-                taken.extend(only.listed());
-            } else {
-                let Comparison { all, doubtful: own } = Self::compare(attempts, &twins);
-                taken.extend(all.without(&own).live_spans());
-                doubtful.extend(own.spans());
-            }
+            let (own, in_doubt) = Self::hidden_by(attempts, || &twins);
             if is_heeded(attempts) {
-                heeded.extend_from_slice(&taken[first..]);
+                heeded.extend_from_slice(&own);
             }
+            taken.extend(own);
+            doubtful.extend(in_doubt.spans());
         }
         let [taken, heeded, doubtful] =
             [taken, heeded, doubtful].map(|it| Row::of_dead(&Dots::from_iter(it)));
@@ -220,43 +252,9 @@ impl<'a> Taking<'a> {
         Self::all_in(cart).any(|it| it.request == request)
     }
 
-    /// The lines that every attempt at a request has taken, and the change that saves the records of that again. `cart` must be as it
-    /// is stored, since hiding drops aliases.
+    /// The [lines](Standing::lines) of a request, and the change that saves its records again.
     pub fn recall(cart: &'a Row, request: &[u8; 16]) -> Option<(Row, Change)> {
-        let attempts = Vec::from_iter(Self::all_in(cart).filter(|it| it.request == request));
-        attempts.first()?;
-        let Comparison { all, doubtful } = Self::compare(&attempts, &Self::twins_in(cart));
-        let lines = all.before(&doubtful).stamped_as_in(&all);
-        let records = (cart.assignments(TAKINGS_FIELD))
-            .filter(|(dots, _)| attempts.iter().any(|it| it.dots == *dots))
-            .map(|(dots, stored)| Row::assigning(TAKINGS_FIELD, stored, dots));
-        Some((
-            lines,
-            Change::Graft(Row::merge_all(&mut Vec::from_iter(records)).into()),
-        ))
-    }
-
-    /// The change by which a retry saves a record of the request once more, under a dot of its own, unless another has. The attempt
-    /// that wrote the first may yet replace it with a smaller one, after the retry has answered with its lines.
-    pub fn sealing(cart: &'a Row, request: &[u8; 16]) -> Option<Change> {
-        let attempts = Vec::from_iter(Self::all_in(cart).filter(|it| it.request == request));
-        let first = attempts.first().filter(|it| it.hides)?;
-        let copies = attempts
-            .iter()
-            .filter(|it| (it.until, it.lines) == (first.until, first.lines));
-        (copies.count() == 1 && attempts.len() < MOST_RECORDS).then(|| Change::Set {
-            field: TAKINGS_FIELD.into(),
-            value: encode(HIDING_TAG, request, &first.row(), first.until).into(),
-        })
-    }
-
-    /// Each record of another request: its dot, that request, and the dots that it has taken, as dead.
-    pub fn of_others(
-        cart: &'a Row,
-        own: &[u8; 16],
-    ) -> impl Iterator<Item = (Span, &'a [u8; 16], Row)> {
-        let others = Self::all_in(cart).filter(move |it| it.request != own && it.request != TWINS);
-        others.map(|it| (it.dots, it.request, it.taken()))
+        Self::standing(cart, request).map(|it| (it.lines, it.records))
     }
 
     /// When a sweep first has something to do.
@@ -321,25 +319,43 @@ impl Plan {
 }
 
 fn assigning(tag: u8, request: &[u8; 16], lines: &Row, now: Timestamp) -> Change {
-    let until = Timestamp(now.0.saturating_add(KEPT_FOR_MS));
     Change::Set {
         field: TAKINGS_FIELD.into(),
-        value: encode(tag, request, lines, until).into(),
+        value: encode(tag, until(now), request, None, &listing(lines), Some(lines)).into(),
     }
 }
 
-fn encode(tag: u8, request: &[u8; 16], lines: &Row, until: Timestamp) -> Vec<u8> {
-    let mut out = [&[tag][..], &until.0.to_be_bytes(), request].concat();
-    if tag == HIDING_TAG {
-        let mut listed = Vec::new();
-        for span in Dots::from_iter(lines.live_spans()).spans() {
-            for number in [span.lane.0, span.start, span.units()] {
-                put(&mut listed, number);
-            }
+fn until(now: Timestamp) -> Timestamp {
+    Timestamp(now.0.saturating_add(KEPT_FOR_MS))
+}
+
+fn listing(lines: &Row) -> Vec<u8> {
+    let mut listed = Vec::new();
+    for span in Dots::from_iter(lines.live_spans()).spans() {
+        for number in [span.lane.0, span.start, span.units()] {
+            put(&mut listed, number);
         }
+    }
+    listed
+}
+
+fn encode(
+    tag: u8,
+    until: Timestamp,
+    request: &[u8; 16],
+    ballot: Option<Ballot>,
+    listed: &[u8],
+    lines: Option<&Row>,
+) -> Vec<u8> {
+    let tag = ballot.map_or(tag, |_| BALLOT_TAG);
+    let mut out = [&[tag][..], &until.0.to_be_bytes(), request].concat();
+    if let Some(ballot) = ballot {
+        ballot.encode(&mut out);
+    }
+    if tag != ENDING_TAG {
         put(&mut out, listed.len() as u64);
         out.extend(listed);
     }
-    out.extend(lines.encode());
+    out.extend(lines.into_iter().flat_map(Row::encode));
     out
 }

@@ -1,19 +1,20 @@
-//! Checking a cart out, so that no merge and no other checkout gets the same lines.
+//! Checking a cart out, so that all attempts get the same lines, and no merge and no other checkout gets them.
 //!
-//! A checkout's [record](Taking) is its claim. It saves that on a majority of the owners, and then reads the cart back from a majority.
-//! A merge does the same with its own claim, so of any two at least one sees the other. A merge passes over what a record hides.
-//! A checkout that sees a **rival** for one of its lines **cedes** the line, unless the rival gives way. To cede, it replaces
-//! its record with one that lacks the line.
+//! An attempt saves a [bid](Ballot) for the lines on a majority of the owners, and reads the cart back from a majority. It then does the
+//! same with a verdict, and answers if that still leads. One that has been outbid waits for the other attempt, and then bids again.
+//! One that cannot reach a majority records its answer, and says that it is degraded.
+//!
+//! A merge too saves its claim on a majority and reads back, so of any two at least one sees the other. A merge passes over what a bid
+//! hides. A checkout that sees a **rival** for one of its lines **cedes** the line, unless the rival gives way: its verdict lacks it.
 //!
 //! | Rival | The checkout |
 //! |---|---|
-//! | A merge that has moved the line | Cedes |
+//! | A merge that has moved the line, or a checkout whose verdict has it | Cedes |
 //! | A merge that has claimed it | Waits to see whether that merge has read in time |
 //! | A checkout whose request sorts first | Cedes |
-//! | Any other checkout | Waits for it to cede, which it does not if it has been answered |
+//! | Any other checkout | Waits for its verdict, and then gives that for it |
 //!
-//! A retry cedes nothing, since its first attempt may have been answered. If it has a rival, it says that it is degraded. It also
-//! [seals](Taking::sealing) the record, so that whoever gets a line which the first attempt cedes later is told the same.
+//! Nothing is ceded after a verdict, which may have been answered. If there is a rival then, the answer says that it is degraded.
 //!
 //! A merge that has stopped halfway may have given the lines to the other cart. So a checkout first finishes it.
 
@@ -21,16 +22,20 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cartwheel_causal::{
-    Change, Field, Row, TAKINGS_FIELD, Taking, Timestamp, details_of, makes_a_key,
+    Ballot, Change, Field, Row, Standing, Taking, Timestamp, details_of, makes_a_key,
 };
 
 use super::merge::{self, Inexact, Merge, majority};
 use super::take::removal;
 use crate::{Edit, Evidence, Found, InTurn, Level, Read, Refusal, Reply, Request, Saved, Write};
 
-/// How long a checkout waits for a rival, which may have stopped for good, and how long between its reads.
+/// How long a checkout waits for a rival or another attempt, which may have stopped for good, and how long between its reads.
 const PATIENCE: Duration = Duration::from_millis(750);
 const PAUSE: Duration = Duration::from_millis(20);
+/// Each round leaves a record. After so many, an attempt answers as if it had no majority.
+const MOST_ROUNDS: u8 = 32;
+/// A bid and a verdict, and both again if one of the rival's own attempts comes between.
+const MOST_WRITES_FOR_A_RIVAL: usize = 4;
 
 /// A checkout's way to its node.
 pub trait Door: merge::Door {
@@ -55,12 +60,28 @@ pub struct Taken<Permit> {
     pub permit: Permit,
 }
 
-/// What an attempt keeps of its write.
-struct Record {
+/// What an attempt has saved.
+#[derive(Default)]
+struct Progress {
     token: Row,
+    /// The request's highest ballot, as of the last write.
+    lead: Option<Ballot>,
     is_on_majority: bool,
-    /// The dot of its record, and those of the records that it had read, as dead. `None` for a retry.
-    dots: Option<(Row, Row)>,
+    /// A write was degraded.
+    is_cut_off: bool,
+    /// The lines come from a read that was degraded or out of turn.
+    is_inexact: bool,
+}
+
+/// What an attempt does after it has read the cart back.
+enum Step {
+    /// For another attempt, a merge, or these other requests.
+    Wait(Vec<[u8; 16]>),
+    /// Saves the request's records again, with this one for these lines if it is new.
+    Save(Option<Ballot>, Row),
+    Answer {
+        is_in_doubt: bool,
+    },
 }
 
 /// Those of a checkout's lines that have a rival.
@@ -69,24 +90,44 @@ struct Contest {
     lost: BTreeSet<Field>,
     /// Their rivals may yet give way.
     open: BTreeSet<Field>,
-    /// Some line may be another's too, and is not to be ceded.
-    is_in_doubt: bool,
+    /// The checkouts among those rivals.
+    undecided: Vec<[u8; 16]>,
+    /// A merge has claimed one.
+    has_claim: bool,
+    /// One that is not lost has been removed, perhaps with a merge's claim on it.
+    has_removal: bool,
+    /// One has been moved, or may be in another checkout's answer.
+    is_shared: bool,
 }
 
-/// A wait for a rival.
+/// A wait for a rival, or for the attempt that has the lead.
 #[derive(Default)]
-struct Patience(Option<Timestamp>);
+struct Patience {
+    since: Option<Timestamp>,
+    lead: Option<Ballot>,
+    has_run_out: bool,
+}
 
 impl Patience {
     /// Pauses, unless it has run out.
     async fn lasts(&mut self, door: &impl Door) -> bool {
         let now = door.timestamp();
-        let waited = now.0.abs_diff(self.0.get_or_insert(now).0);
-        let lasts = Duration::from_millis(waited) < PATIENCE;
-        if lasts {
+        let waited = now.0.abs_diff(self.since.get_or_insert(now).0);
+        self.has_run_out = Duration::from_millis(waited) >= PATIENCE;
+        if !self.has_run_out {
             door.pause(PAUSE).await;
         }
-        lasts
+        !self.has_run_out
+    }
+
+    /// Begins anew if the lead has changed.
+    fn follow(&mut self, lead: Option<Ballot>) {
+        if self.lead != lead {
+            *self = Self {
+                lead,
+                ..Self::default()
+            };
+        }
     }
 }
 
@@ -97,19 +138,13 @@ impl Checkout {
         door: &D,
         random: u64,
     ) -> Result<Taken<D::Permit>, D::Failure> {
-        let (mut taken, mut record) = self.take(door, false, random).await?;
-        loop {
-            let found = &taken.found;
-            if door.level() < Level::V13 || found.degraded || found.decoded.key_type().is_none() {
-                return Ok(taken);
-            }
-            drop(taken);
-            if record.is_on_majority {
-                return self.read_back(door, record).await;
-            }
-            (taken, _) = self.take(door, true, random).await?;
-            record.is_on_majority = true;
+        let bids = door.level() >= Level::V13;
+        let (taken, progress) = self.take(door, bids, random).await?;
+        if !bids {
+            return Ok(taken);
         }
+        drop(taken);
+        self.agree(door, progress, random).await
     }
 
     async fn read<D: Door>(&self, door: &D) -> Result<(Found, D::Permit), D::Failure> {
@@ -121,14 +156,13 @@ impl Checkout {
         door.read_guest(read, None).await
     }
 
-    /// Reads the cart, and in its turn removes what it has read. If it does so `again`, that is to save its record on a majority.
+    /// Reads the cart, and in its turn removes what it has read.
     async fn take<D: Door>(
         &self,
         door: &D,
-        again: bool,
+        bids: bool,
         job: u64,
-    ) -> Result<(Taken<D::Permit>, Record), D::Failure> {
-        let w = again.then(|| majority(door)).or(self.w);
+    ) -> Result<(Taken<D::Permit>, Progress), D::Failure> {
         let (key, mut cart) = (&self.read.key, self.read(door).await?);
         let (mut times_overtaken, mut patience) = (0, Patience::default());
         // Whether the merges that it has finished, if it has come to that, took all their lines.
@@ -166,18 +200,16 @@ impl Checkout {
                 cart = self.read(door).await?;
                 continue;
             }
-            let (lines, mut write) = removal(
-                key.clone(),
-                &found,
-                &self.request,
-                door.timestamp(),
-                door.level(),
-            );
-            if let (Edit::Cart(changes), false) = (&mut write.edit, again || found.degraded) {
-                changes.extend(Taking::sealing(&found.decoded, &self.request));
-            }
+            let is_in_doubt = have_merges_ended == Some(false) || meets(found.decoded.moving());
+            let bid = bids.then_some(Ballot {
+                round: 0,
+                attempt: job,
+                is_verdict: false,
+                is_in_doubt,
+            });
+            let (lines, write) = removal(key.clone(), &found, &self.request, door.timestamp(), bid);
             let write = Write {
-                w,
+                w: self.w,
                 turn,
                 takes_turn: true,
                 ..write
@@ -192,25 +224,24 @@ impl Checkout {
                     self.read(door).await?
                 }
                 Some(Reply::Saved(saved)) => {
-                    found.degraded |= saved.degraded
-                        || insisting.is_none()
-                        || have_merges_ended == Some(false)
-                        || meets(found.decoded.moving());
-                    let record = Record::of(door, &saved, (!is_retry).then_some(&*found.decoded));
+                    let mut progress = Progress {
+                        is_inexact: found.degraded || insisting.is_none(),
+                        ..Progress::default()
+                    };
+                    progress.note(door, &saved, &self.request);
+                    found.degraded = progress.is_inexact || saved.degraded || is_in_doubt;
                     found.decoded = lines.into();
-                    let token = record.token.clone();
-                    return Ok((
-                        Taken {
-                            found,
-                            token,
-                            permit,
-                        },
-                        record,
-                    ));
+                    let token = progress.token.clone();
+                    let taken = Taken {
+                        found,
+                        token,
+                        permit,
+                    };
+                    return Ok((taken, progress));
                 }
                 Some(Reply::Refused(refusal)) => return Err(refusal.into()),
                 _ => {
-                    let (confirmed, w) = (0, w.unwrap_or(majority(door)));
+                    let (confirmed, w) = (0, self.w.unwrap_or(majority(door)));
                     return Err(Refusal::Unconfirmed { confirmed, w }.into());
                 }
             };
@@ -218,109 +249,211 @@ impl Checkout {
         }
     }
 
-    /// Waits until the request's lines have no rival, or cedes those that have.
-    async fn read_back<D: Door>(
+    /// Reads back and writes until a verdict holds, or it has recorded an answer without one.
+    async fn agree<D: Door>(
         &self,
         door: &D,
-        Record {
-            mut token, dots, ..
-        }: Record,
+        mut progress: Progress,
+        attempt: u64,
     ) -> Result<Taken<D::Permit>, D::Failure> {
-        let (key, mut patience) = (&self.read.key, Patience::default());
-        let mut may_wait = true;
+        let mut patience = Patience::default();
         loop {
-            let read = Read {
-                r: Some(majority(door)),
-                evidence: Evidence::Clocks,
-                after: token.clone(),
-                ..Read::of(key.clone())
-            };
-            let (mut found, permit) = door.read_guest(read, None).await?;
+            let (mut found, permit) = self.read_back(door, &progress).await?;
             let stored = found.moment.with_takings(&found.decoded);
-            let (mut lines, _) =
-                Taking::recall(stored, &self.request).ok_or(Refusal::Unavailable)?;
-            let contest = self.contest(stored, &lines, dots.as_ref().map(|it| &it.1));
-            // A retry also waits for its first attempt, which may be about to cede.
-            let is_open = !contest.open.is_empty() || (dots.is_none() && !contest.lost.is_empty());
-            if may_wait && is_open && !found.degraded {
-                drop((found, lines, permit));
-                may_wait = patience.lasts(door).await;
-                continue;
-            }
-            found.degraded |= contest.is_in_doubt;
-            let ceded = &contest.lost | &contest.open;
-            match &dots {
-                _ if ceded.is_empty() => {}
-                None => found.degraded = true,
-                Some((own, _)) => {
-                    lines = without_lines(&lines, &ceded);
-                    let now = (found.moment.clocks).map_or(door.timestamp(), |it| it.latest);
-                    let changes = vec![
-                        Taking::recording(&self.request, &lines, now),
-                        Change::Graft(own.clone().into()),
-                    ];
-                    let write = Write {
-                        w: Some(majority(door)),
-                        ..Write::of(key.clone(), Edit::Cart(changes))
-                    };
-                    let saved = door.write(write).await?;
-                    found.degraded |= saved.degraded;
-                    token = token.merge(&saved.token);
+            let standing = Taking::standing(stored, &self.request).ok_or(Refusal::Unavailable)?;
+            patience.follow(standing.lead);
+            let is_cut_off = progress.must_give_up(&found, &standing);
+            let step = match is_cut_off {
+                true => Step::Save(None, standing.lines.clone()),
+                false => self.next(stored, &standing, &progress, attempt, !patience.has_run_out),
+            };
+            let is_in_doubt = match step {
+                Step::Wait(rivals) => {
+                    drop((found, standing, permit));
+                    if !patience.lasts(door).await {
+                        for request in rivals {
+                            let (read, w) = (self.read.clone(), None);
+                            _ = Self { read, w, request }.decide(door, attempt).await;
+                        }
+                    }
+                    continue;
                 }
-            }
-            found.decoded = lines.into();
+                Step::Save(ballot, lines) => {
+                    let record = (ballot, lines, standing.records);
+                    self.save(door, &found, record, &mut progress).await?;
+                    if !is_cut_off {
+                        continue;
+                    }
+                    true
+                }
+                Step::Answer { is_in_doubt } => is_in_doubt,
+            };
+            found.degraded = is_in_doubt || progress.is_inexact;
+            found.decoded = standing.lines.into();
             return Ok(Taken {
                 found,
-                token,
+                token: progress.token,
                 permit,
             });
         }
     }
 
-    /// `known` has the dots of the records that the attempt had read before it wrote its own, unless it is a retry.
-    fn contest(&self, cart: &Row, lines: &Row, known: Option<&Row>) -> Contest {
+    /// Gives a verdict for a request whose attempts have stalled or died. It cedes to every rival, as they would have.
+    async fn decide<D: Door>(&self, door: &D, attempt: u64) -> Result<(), D::Failure> {
+        let mut progress = Progress::default();
+        for _ in 0..MOST_WRITES_FOR_A_RIVAL {
+            let (found, _permit) = self.read_back(door, &progress).await?;
+            let stored = found.moment.with_takings(&found.decoded);
+            let standing = Taking::standing(stored, &self.request).ok_or(Refusal::Unavailable)?;
+            if standing.is_decided || progress.must_give_up(&found, &standing) {
+                break;
+            }
+            if let Step::Save(ballot, lines) =
+                self.next(stored, &standing, &progress, attempt, false)
+            {
+                let record = (ballot, lines, standing.records);
+                self.save(door, &found, record, &mut progress).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_back<D: Door>(
+        &self,
+        door: &D,
+        progress: &Progress,
+    ) -> Result<(Found, D::Permit), D::Failure> {
+        let read = Read {
+            r: Some(majority(door)),
+            evidence: Evidence::Clocks,
+            after: progress.token.clone(),
+            ..Read::of(self.read.key.clone())
+        };
+        door.read_guest(read, None).await
+    }
+
+    /// Saves the `records` that were `found`, and one more unless it is among them. Only an answer needs no majority.
+    async fn save<D: Door>(
+        &self,
+        door: &D,
+        found: &Found,
+        (ballot, lines, records): (Option<Ballot>, Row, Change),
+        progress: &mut Progress,
+    ) -> Result<(), D::Failure> {
+        let stored = found.moment.with_takings(&found.decoded);
+        let now = (found.moment.clocks).map_or(door.timestamp(), |it| it.latest);
+        let record = Taking::adding(stored, &self.request, ballot, &lines, now);
+        let changes = [records].into_iter().chain(record).collect();
+        let has_fallen_short = ballot.is_some() && !progress.is_on_majority;
+        let least = if ballot.is_none() { 1 } else { majority(door) };
+        let w = self.w.or(has_fallen_short.then_some(least));
+        let write = Write {
+            w: w.map(|it| it.max(least)),
+            ..Write::of(self.read.key.clone(), Edit::Cart(changes))
+        };
+        progress.note(door, &door.write(write).await?, &self.request);
+        progress.is_on_majority |= w.is_some();
+        Ok(())
+    }
+
+    fn next(
+        &self,
+        cart: &Row,
+        standing: &Standing,
+        progress: &Progress,
+        attempt: u64,
+        may_wait: bool,
+    ) -> Step {
+        let lines = &standing.lines;
+        let is_of_use = |it: &Ballot| it.is_verdict || it.attempt == attempt;
+        let Some(lead) = standing.lead.filter(is_of_use) else {
+            let bid = Ballot {
+                round: standing.lead.map_or(0, |it| it.round + 1),
+                attempt,
+                is_verdict: false,
+                is_in_doubt: false,
+            };
+            // A retry that finds a decision does not wait, since the attempt in the lead has most likely ended.
+            let has_bid = progress.lead.is_some_and(|it| it.attempt == attempt);
+            return match may_wait && (has_bid || !standing.is_decided) {
+                true => Step::Wait(Vec::new()),
+                false => Step::Save(Some(bid), lines.clone()),
+            };
+        };
+        if !(progress.lead == Some(lead) && progress.is_on_majority) {
+            return Step::Save(Some(lead), lines.clone());
+        }
+        let contest = self.contest(cart, lines);
+        if lead.is_verdict {
+            // A lone attempt's bid has hidden the lines from every merge that it did not see then.
+            let is_exposed = contest.has_removal || contest.has_claim;
+            let is_in_doubt = standing.is_in_doubt
+                || contest.is_shared
+                || (is_exposed && !standing.has_one_attempt);
+            return Step::Answer { is_in_doubt };
+        }
+        let may_cede = !(standing.is_decided || standing.is_in_doubt);
+        if may_cede && may_wait && !contest.open.is_empty() {
+            return Step::Wait(contest.undecided);
+        }
+        let verdict = Ballot {
+            is_verdict: true,
+            is_in_doubt: standing.is_in_doubt || contest.has_removal,
+            ..lead
+        };
+        let lines = match may_cede {
+            true => without_lines(lines, &(&contest.lost | &contest.open)),
+            false => lines.clone(),
+        };
+        Step::Save(Some(verdict), lines)
+    }
+
+    fn contest(&self, cart: &Row, lines: &Row) -> Contest {
         let among = |dots: &Row| {
             let shared = lines.without(&lines.without(&cart.and_twins(&lines.and_twins(dots))));
             let fields = shared
                 .lines()
                 .map(|it| it.field)
                 .filter(|it| makes_a_key(it));
-            Vec::from_iter(fields.map(Field::from_slice))
+            BTreeSet::from_iter(fields.map(Field::from_slice))
         };
-        let mut contest = Contest::default();
-        contest
-            .lost
-            .extend(among(&cart.moved_among(self.read.key.as_bytes(), lines)));
-        contest.open.extend(among(&cart.moving()));
-        for (dot, request, dots) in Taking::of_others(cart, &self.request) {
-            let shared = among(&dots);
-            if known.is_some_and(|it| it.has_seen_any(dot)) {
-                // These were put back, since only some of that request's attempts took them.
-                contest.is_in_doubt |= !shared.is_empty();
-            } else if *request < self.request {
+        let lost = among(&cart.moved_among(self.read.key.as_bytes(), lines));
+        let open = among(&cart.moving());
+        let mut contest = Contest {
+            is_shared: !lost.is_empty(),
+            has_claim: !open.is_empty(),
+            lost,
+            open,
+            ..Contest::default()
+        };
+        for rival in Taking::rivals(cart, &self.request) {
+            contest.is_shared |= !among(&rival.answered).is_empty();
+            let shared = among(&rival.hidden);
+            if rival.is_decided || *rival.request < self.request {
                 contest.lost.extend(shared);
-            } else {
+            } else if !shared.is_empty() {
                 contest.open.extend(shared);
+                contest.undecided.push(*rival.request);
             }
         }
         contest.open = &contest.open - &contest.lost;
-        // The write that removed such a line may also have ended a merge's claim on it.
-        let is_removed = |it: &Field| !contest.lost.contains(it);
-        contest.is_in_doubt |= known.is_some() && among(&cart.dead()).iter().any(is_removed);
+        contest.has_removal = !among(&cart.dead()).is_subset(&contest.lost);
         contest
     }
 }
 
-impl Record {
-    /// `first_read` is the cart that the write was worked out from, unless it is a retry's.
-    fn of(door: &impl Door, saved: &Saved, first_read: Option<&Row>) -> Self {
-        let records = |row: &Row| Row::killing(row.assignments(TAKINGS_FIELD).map(|it| it.0));
-        Self {
-            // Its burials name every line. A copy that has the record's dot has had them too.
-            token: saved.token.without(&Row::default()),
-            is_on_majority: saved.laggards.nodes().len() + majority(door) <= door.replicas(),
-            dots: first_read.map(|cart| (records(&saved.delta), records(cart))),
-        }
+impl Progress {
+    /// Whether no verdict can be had.
+    fn must_give_up(&self, found: &Found, standing: &Standing) -> bool {
+        found.degraded || self.is_cut_off || standing.lead.is_some_and(|it| it.round >= MOST_ROUNDS)
+    }
+
+    fn note(&mut self, door: &impl Door, saved: &Saved, request: &[u8; 16]) {
+        // Its burials name every line. A copy that has the record's dot has had them too.
+        self.token = self.token.merge(&saved.token.without(&Row::default()));
+        self.lead = Taking::lead(&saved.delta, request);
+        self.is_on_majority = saved.laggards.nodes().len() + majority(door) <= door.replicas();
+        self.is_cut_off |= saved.degraded;
     }
 }
 

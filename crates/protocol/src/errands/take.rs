@@ -1,12 +1,13 @@
 //! A checkout removes what it has read, and records that as a [`Taking`].
 
-use cartwheel_causal::{Change, Context, Row, Taking, Timestamp};
+use cartwheel_causal::{Ballot, Change, Context, Row, Taking, Timestamp};
 use cartwheel_expiry::{DEADLINE, is_expiry_field};
 use cartwheel_ring::Key;
 
-use crate::{Edit, Found, Level, Write};
+use crate::{Edit, Found, Write};
 
 /// The lines that are the request's, and the write that takes them. A retry writes again, since the first attempt may not have been saved.
+/// A first attempt saves its `bid`, or below level 13 ends the lines.
 ///
 /// It is no clear. That would repeat another checkout's removal, without the record by which that one's retry gets its lines.
 pub fn removal(
@@ -14,7 +15,7 @@ pub fn removal(
     found: &Found,
     request: &[u8; 16],
     own_time: Timestamp,
-    level: Level,
+    bid: Option<Ballot>,
 ) -> (Row, Write) {
     let (cart, clocks) = (&*found.decoded, found.moment.clocks);
     let stored = found.moment.with_takings(cart);
@@ -30,10 +31,10 @@ pub fn removal(
             );
             let lines = lines.stamped_as_in(cart);
             let now = clocks.map_or(own_time, |it| it.latest);
-            let mut records = vec![match level >= Level::V13 {
-                true => Taking::recording(request, &lines, now),
-                false => Taking::recording_an_end(request, &lines, cart, now),
-            }];
+            let mut records = Vec::from_iter(match bid {
+                Some(_) => Taking::adding(stored, request, bid, &lines, now),
+                None => Some(Taking::recording_an_end(request, &lines, cart, now)),
+            });
             records.extend(cart.has_line(DEADLINE).then(|| Change::Remove {
                 field: DEADLINE.into(),
             }));

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use cartwheel_causal::{Change, Terms, details_of};
+use cartwheel_causal::{Change, TAKINGS_FIELD, Terms, details_of};
 use cartwheel_protocol::errands::checkout::{Checkout, Taken};
 use cartwheel_protocol::errands::merge::Merge;
 use cartwheel_protocol::{Found, Read};
@@ -13,7 +13,7 @@ use crate::merges::{read, save, shown};
 use crate::nine;
 
 /// No fewer than the requests of a checkout that meets no other.
-const CHECKOUT_STEPS: usize = 3;
+const CHECKOUT_STEPS: usize = 5;
 
 /// Each race has carts of its own, in one cluster.
 struct Shop {
@@ -191,10 +191,7 @@ fn race_two_checkouts(is_behind: bool) {
                 4,
                 "{numbers:?} {schedule:?}: {sales:?}"
             );
-            assert!(
-                left == 0 || schedule.contains(&usize::MAX),
-                "{numbers:?} {schedule:?}"
-            );
+            assert_eq!(left, 0, "{numbers:?} {schedule:?}");
             let again = orders.map(|it| sold(&shop.check_out(shop.hosts[2], &it)));
             assert_eq!(again, sales, "{numbers:?} {schedule:?}");
         }
@@ -296,7 +293,7 @@ fn a_checkout_of_a_half_moved_line_that_the_shopper_has_bought_says_that_it_is_d
 
 /// Its node fails before it can read back.
 #[test]
-fn the_retry_of_a_checkout_that_has_a_rival_says_that_it_is_degraded() {
+fn the_retry_of_a_checkout_that_has_a_rival_cedes_the_line() {
     for is_merge in [false, true] {
         let mut shop = Shop::open();
         let keys = shop.carts();
@@ -321,10 +318,7 @@ fn the_retry_of_a_checkout_that_has_a_rival_says_that_it_is_degraded() {
             first.advance(1);
         }
         let retry = shop.check_out(shop.hosts[2], &order);
-        assert!(
-            retry.degraded && retry.decoded.quantity(b"mug") == 4,
-            "{is_merge}"
-        );
+        assert_eq!(sold(&retry), 0, "{is_merge}");
     }
 }
 
@@ -400,9 +394,8 @@ fn a_checkout_beside_a_merge_and_a_clear_says_that_it_is_degraded() {
 
 /// An attempt stalls at any point, which may be just as it cedes. Its rival and its retry end meanwhile, and one more checkout follows.
 #[test]
-fn a_line_that_a_retry_has_sold_goes_to_nobody_else_who_is_not_told_degraded() {
-    let (mut shop, mut returned) = (Shop::open(), 0);
-    let clean = |found: &Found| found.decoded.quantity(b"mug") * u64::from(!found.degraded);
+fn a_line_that_a_retry_has_sold_goes_to_nobody_else() {
+    let mut shop = Shop::open();
     for (rival, steps) in [
         (None, STEPS),
         (Some(1), CHECKOUT_STEPS),
@@ -419,7 +412,7 @@ fn a_line_that_a_retry_has_sold_goes_to_nobody_else_who_is_not_told_degraded() {
                 let mut first = Errand::new(order.run(&a, shop.races << 40));
                 let mut second = Errand::new(async {
                     match rival {
-                        Some(_) => Ok(clean(&other.run(&b, shop.races << 24).await?.found)),
+                        Some(_) => Ok(sold(&other.run(&b, shop.races << 24).await?.found)),
                         None => login.run(&b, shop.races << 24).await.map(|_| 0),
                     }
                 });
@@ -428,19 +421,18 @@ fn a_line_that_a_retry_has_sold_goes_to_nobody_else_who_is_not_told_degraded() {
                 first.advance(k);
                 let rivals = second.finish().unwrap();
                 let retry = Errand::new(order.run(&c, shop.races << 32)).finish();
-                first.finish();
-                rivals + clean(&retry.unwrap().found)
+                let [first, retry] = [first.finish(), retry].map(|it| sold(&it.unwrap().found));
+                assert_eq!(first, retry, "{rival:?} {:?}", [i, j, k]);
+                rivals + retry
             };
             let last = shop.check_out(0, &next);
-            returned += u64::from(sales > 0 && last.decoded.has_line(b"mug"));
-            sales += clean(&last)
+            sales += sold(&last)
                 + read(&mut shop.cluster, 0, &keys[1])
                     .decoded
                     .quantity(b"mug");
-            assert!(sales <= 4, "{rival:?} {:?}", [i, j, k]);
+            assert_eq!(sales, 4, "{rival:?} {:?}", [i, j, k]);
         }
     }
-    assert!(returned > 0);
 }
 
 /// A double click. The second attempt reads back before the first has.
@@ -462,28 +454,141 @@ fn a_retry_answers_as_its_first_attempt_does_although_that_has_yet_to_cede() {
     assert_eq!(answers.map(|it| sold(&it.found)), [4, 0, 0]);
 }
 
-mod known_issues {
-    use super::*;
+/// The first attempt stalls after its read, and a pen is added before the retry.
+#[test]
+fn a_line_that_a_retry_has_sold_stays_so_although_the_first_attempt_writes_late() {
+    let mut shop = Shop::open();
+    let [key, _] = shop.carts();
+    let order = checkout(&key, 7);
+    let cluster = &RefCell::new(&mut shop.cluster);
+    let [mut a, b, _] = shop.hosts.map(|host| Door::new(cluster, host));
+    a.is_behind = true;
+    let mut first = Errand::new(order.run(&a, 1 << 40));
+    first.advance(1);
+    let (field, quantity) = (b"pen"[..].into(), 1);
+    let pen = Change::Add { field, quantity };
+    save(&mut cluster.borrow_mut(), b.host, cart(&key), None, pen);
+    let retry = Errand::new(order.run(&b, 2 << 40)).finish().unwrap().found;
+    assert_eq!((sold(&retry), retry.decoded.quantity(b"pen")), (4, 1));
+    first.finish();
+    let left = shown(&mut cluster.borrow_mut(), 0, &key);
+    assert_eq!(left, "", "a sold line is back");
+}
 
-    /// The first attempt stalls after its read, and a pen is added before the retry.
-    #[test]
-    #[should_panic = "a sold line is back"]
-    fn a_line_that_a_retry_has_sold_stays_so_although_the_first_attempt_writes_late() {
-        let mut shop = Shop::open();
-        let [key, _] = shop.carts();
-        let order = checkout(&key, 7);
-        let cluster = &RefCell::new(&mut shop.cluster);
-        let [mut a, b, _] = shop.hosts.map(|host| Door::new(cluster, host));
-        a.is_behind = true;
-        let mut first = Errand::new(order.run(&a, 1 << 40));
-        first.advance(1);
-        let (field, quantity) = (b"pen"[..].into(), 1);
-        let pen = Change::Add { field, quantity };
-        save(&mut cluster.borrow_mut(), b.host, cart(&key), None, pen);
-        let retry = Errand::new(order.run(&b, 2 << 40)).finish().unwrap().found;
-        assert_eq!((sold(&retry), retry.decoded.quantity(b"pen")), (4, 1));
-        first.finish();
-        let left = shown(&mut cluster.borrow_mut(), 0, &key);
-        assert_eq!(left, "", "a sold line is back");
+/// Each of three attempts reads one more pen than the last. The first two then interleave, and stall or die anywhere.
+#[test]
+fn attempts_at_a_checkout_that_read_different_lines_all_get_the_same() {
+    let (mut shop, mut outcomes) = (Shop::open(), [0; 3]);
+    for [i, j, k] in schedules([CHECKOUT_STEPS; 3]) {
+        for (numbers, dies) in [([1, 2, 3], false), ([3, 2, 1], false), ([3, 1, 2], true)] {
+            let [key, _] = shop.carts();
+            let order = checkout(&key, 7);
+            let answers = {
+                let cluster = &RefCell::new(&mut shop.cluster);
+                let mut doors = shop.hosts.map(|host| Door::new(cluster, host));
+                doors.iter_mut().for_each(|it| it.is_behind = true);
+                let [mut first, mut second, third] = [0, 1, 2].map(|it| {
+                    let mut attempt = Errand::new(order.run(&doors[it], numbers[it] << 40));
+                    attempt.advance(1);
+                    let (field, quantity) = (b"pen"[..].into(), 1);
+                    let pen = Change::Add { field, quantity };
+                    save(&mut cluster.borrow_mut(), 0, cart(&key), None, pen);
+                    attempt
+                });
+                first.advance(i);
+                second.advance(j);
+                first.advance(k);
+                let mut answers = vec![third.finish().unwrap()];
+                if dies {
+                    first.advance(1);
+                    second.advance(1);
+                    let ended = [first.outcome, second.outcome].into_iter().flatten();
+                    answers.extend(ended.map(Result::unwrap));
+                } else {
+                    answers.extend(<[_; 2]>::from(race(first, second, [0; 3])));
+                }
+                answers
+            };
+            let left = read(&mut shop.cluster, 0, &key).decoded;
+            let retry = shop.check_out(0, &order);
+            let pens = retry.decoded.quantity(b"pen");
+            let case = format!("{numbers:?} {:?}", [i, j, k]);
+            for found in answers.iter().map(|it| &it.found).chain([&retry]) {
+                let answer = (sold(found), found.decoded.quantity(b"pen"));
+                assert_eq!(answer, (4, pens), "{case}");
+            }
+            let left = [b"mug", b"pen"].map(|it| left.quantity(it));
+            assert_eq!(left, [0, 3 - pens], "{case}");
+            outcomes[pens as usize] += 1;
+        }
     }
+    assert!(outcomes.iter().all(|it| *it > 20), "{outcomes:?}");
+}
+
+/// Only the large side has the pen, and nobody knows which answer the shop has.
+fn answer_on_both_sides_of_a_split() -> (Shop, String) {
+    let mut shop = Shop::open();
+    let [key, _] = shop.carts();
+    shop.cluster.run_for(seconds(1));
+    let lax = Checkout {
+        read: Read::of(cart(&key)),
+        ..checkout(&key, 7)
+    };
+    let [a, b, _] = shop.hosts;
+    let far = (shop.cluster.hosts()).filter(|it| shop.cluster.dc(*it) == shop.cluster.dc(a));
+    shop.cluster.isolate(&Vec::from_iter(far));
+    shop.cluster.run_for(seconds(5));
+    let (field, quantity) = (b"pen"[..].into(), 1);
+    save(
+        &mut shop.cluster,
+        b,
+        cart(&key),
+        None,
+        Change::Add { field, quantity },
+    );
+    let answers = [b, a].map(|host| shop.check_out(host, &lax));
+    let pens = answers.map(|it| (it.degraded, it.decoded.quantity(b"pen")));
+    assert_eq!(pens, [(false, 1), (true, 0)]);
+    shop.cluster.heal();
+    shop.cluster.run_for(seconds(20));
+    (shop, key)
+}
+
+#[test]
+fn the_next_checkout_of_a_line_that_has_returned_says_that_it_is_degraded() {
+    let (mut shop, key) = answer_on_both_sides_of_a_split();
+    let next = shop.check_out(0, &checkout(&key, 8));
+    assert!(next.degraded && next.decoded.quantity(b"pen") == 1);
+}
+
+#[test]
+fn a_line_that_an_answer_beyond_a_split_lacks_is_in_the_cart() {
+    let (mut shop, key) = answer_on_both_sides_of_a_split();
+    assert_eq!(shop.shown(&key), "1 pen");
+    assert!(shop.check_out(0, &checkout(&key, 7)).degraded);
+    shop.cluster.run_for(seconds(400));
+    assert_eq!(shop.shown(&key), "1 pen");
+}
+
+/// Its records have no room of their own, since five full carts are taken meanwhile.
+#[test]
+fn a_checkout_ends_although_its_cart_fills_meanwhile() {
+    let mut shop = Shop::open();
+    let [key, _] = shop.carts();
+    let (order, limit) = (checkout(&key, 7), shop.cluster.shape().max_cart_bytes);
+    let cluster = &RefCell::new(&mut shop.cluster);
+    let door = Door::new(cluster, shop.hosts[0]);
+    let mut taking = Errand::new(order.run(&door, 1 << 40));
+    taking.advance(2);
+    for byte in 0..5 {
+        let (field, value) = (TAKINGS_FIELD.into(), vec![byte; limit].into());
+        save(
+            &mut cluster.borrow_mut(),
+            0,
+            cart(&key),
+            None,
+            Change::Set { field, value },
+        );
+    }
+    assert_eq!(sold(&taking.finish().unwrap().found), 4);
 }
