@@ -123,6 +123,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Transactions](transactions.md): `MULTI` works on one key, after refusing it let discarded writes through.
 - [Strings and details](reserved-fields.md): they are fields that no client can name, and a key that got both a `SET` and an `HSET` shows both.
 - [Sets, lists and counters](sets-lists-and-counters.md): they are ordinary fields, and an amount adds up because each of its digits is added as units.
+- [A checkout's attempts agree by Paxos](agreed-checkouts.md): why a seal is not enough, and what two more rounds buy.
 - [A checkout's record is its claim](exclusive-checkouts.md): it reads back and cedes what a rival has, with no lock and no clock. Why merges do not commit with a record first.
 - [Checkouts and moves](checkouts-and-moves.md): `take` leaves a record in its cart, and a merge's terms only leave a part of its graft unsent.
 - [Merging a guest's cart](merging-carts.md) (superseded): the merge first stored what it would move, so that a retry repeated exactly the same add.

@@ -1,6 +1,6 @@
 # A checkout's record is its claim
 
-*2027-01-09. Status: current.*
+*2027-01-09. Status: current for merges and rivals. Retries, seals and how a checkout cedes were replaced when [attempts came to agree](agreed-checkouts.md).*
 
 **Decision.** Merges keep their claims, and still graft before they end the guest's lines. A checkout saves its record on a majority, reads the cart back, and cedes any line that a merge or another checkout has.
 A claim that may go ahead names its cart and terms, so that a checkout or the sweep can finish a merge that has stopped. The rules are in `protocol/src/errands/checkout.rs`.
