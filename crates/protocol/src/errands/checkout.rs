@@ -67,9 +67,9 @@ struct Progress {
     /// The request's highest ballot, as of the last write.
     lead: Option<Ballot>,
     is_on_majority: bool,
-    /// A write was degraded.
+    /// A write could not reach one.
     is_cut_off: bool,
-    /// The lines come from a read that was degraded or out of turn.
+    /// A write was degraded or out of turn, or the first read was degraded.
     is_inexact: bool,
 }
 
@@ -229,7 +229,7 @@ impl Checkout {
                         ..Progress::default()
                     };
                     progress.note(door, &saved, &self.request);
-                    found.degraded = progress.is_inexact || saved.degraded || is_in_doubt;
+                    found.degraded = progress.is_inexact || is_in_doubt;
                     found.decoded = lines.into();
                     let token = progress.token.clone();
                     let taken = Taken {
@@ -453,7 +453,8 @@ impl Progress {
         self.token = self.token.merge(&saved.token.without(&Row::default()));
         self.lead = Taking::lead(&saved.delta, request);
         self.is_on_majority = saved.laggards.nodes().len() + majority(door) <= door.replicas();
-        self.is_cut_off |= saved.degraded;
+        self.is_cut_off |= saved.degraded && !(saved.is_on_quorum && self.is_on_majority);
+        self.is_inexact |= saved.degraded;
     }
 }
 
