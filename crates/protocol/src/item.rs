@@ -23,6 +23,10 @@ pub(crate) enum Item {
     Sync(RepairMessage),
     /// Between a holder of leases and its timekeeper.
     Lease(LeaseMessage),
+    /// "The short write that I have sent you has gone to these." Since level 13.
+    Company(serve::Company),
+    /// That of a holder whose disk has failed. Since level 13.
+    StateWithoutDisk(serve::State, serve::Company),
 }
 
 impl Item {

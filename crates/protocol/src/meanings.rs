@@ -205,8 +205,10 @@ fn packet_means(packet: &Packet, meaning: Meaning) -> bool {
             &[Meaning::AnswersPull, Meaning::CarriesRows]
         }
         Item::State(state) if !state.holdings.is_empty() => &[Meaning::AnnouncesHolder],
+        Item::StateWithoutDisk(..) => &[Meaning::AnnouncesHolder],
         Item::Repair(_)
         | Item::State(_)
+        | Item::Company(_)
         | Item::Serve(_)
         | Item::Sync(_)
         | Item::Piece(_)

@@ -100,37 +100,6 @@ fn a_redis_clients_own_resend_of_hincrby_counts_once() {
     });
 }
 
-#[test]
-#[should_panic = "a strict read missed a saved write"]
-fn a_read_knows_of_a_write_whose_every_disk_has_failed() {
-    run(|| {
-        let mut cluster = three_nodes()?;
-        cluster.cut_off(&[WEST])?;
-        let mut west = cluster.client(WEST);
-        // Those from before the cut is noticed are sent again at the heal, from memory.
-        west.add("first?w=2", "mug", 1)?;
-        for key in 0..60 {
-            west.add(&format!("k{key}?w=1"), "mug", 1)?.json()?;
-        }
-        cluster.fail_disk(WEST)?;
-        ensure!(west.add("last?w=1", "mug", 1)?.status != 200);
-        cluster.heal()?;
-        cluster.wait_for("the west to reach the others", |_| {
-            let members = west.status()?["members"].take();
-            ensure!((0..3).all(|it| members[it]["reachable"] == true));
-            Ok(())
-        })?;
-        for key in 0..60 {
-            let read = (cluster.client(NODE)).get(&format!("/v1/carts/k{key}?strict=true"))?;
-            assert!(
-                read.status != 200 || read.json()?.to_string().contains("mug"),
-                "a strict read missed a saved write"
-            );
-        }
-        Ok(())
-    });
-}
-
 /// The first answer is the one that reaches the shop. No store can know that.
 #[test]
 #[should_panic = "a sold line is back"]

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use cartwheel_harness::{Cluster, Spec};
 
 use crate::resp::Redis;
-use crate::{BINARY, assert_has, redis, three_nodes};
+use crate::{BINARY, NODE, assert_has, redis, three_nodes};
 
 fn west(cluster: &Cluster) -> Result<Redis> {
     Redis::connect(cluster.node("west-1").redis_addr)
@@ -187,5 +187,33 @@ fn redis_reads_use_leases_if_the_cluster_has_local_reads() -> Result<()> {
     })?;
     hide_a_checkout_from_the_west(&mut cluster)?;
     assert_has(west.say("HGETALL cart")?, "-CLUSTERDOWN_READ");
+    Ok(())
+}
+
+#[test]
+fn a_read_knows_of_a_write_whose_every_disk_has_failed() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    cluster.cut_off(&["west-1"])?;
+    let mut west = cluster.client("west-1");
+    // Those from before the cut is noticed are sent again at the heal, from memory.
+    west.add("first?w=2", "mug", 1)?;
+    for key in 0..60 {
+        west.add(&format!("k{key}?w=1"), "mug", 1)?.json()?;
+    }
+    cluster.fail_disk("west-1")?;
+    ensure!(west.add("last?w=1", "mug", 1)?.status != 200);
+    cluster.heal()?;
+    cluster.wait_for("the west to reach the others", |_| {
+        let members = west.status()?["members"].take();
+        ensure!((0..3).all(|it| members[it]["reachable"] == true));
+        Ok(())
+    })?;
+    for key in 0..60 {
+        let read = (cluster.client(NODE)).get(&format!("/v1/carts/k{key}?strict=true"))?;
+        assert!(
+            read.status != 200 || read.json()?.to_string().contains("mug"),
+            "a strict read missed a saved write"
+        );
+    }
     Ok(())
 }

@@ -7,6 +7,7 @@ use super::Node;
 use crate::item::Item;
 use crate::local::ReplyTo;
 use crate::message::Body;
+use crate::serve::{Company, State};
 use crate::{Destination, Message, Output, Time, Traffic, serve};
 
 /// Work that has come on the channel.
@@ -127,18 +128,9 @@ impl Node {
                 Item::Piece(_) => {}
                 Item::Repair(item) => self.receive_repair(from, item, bytes),
                 Item::Started => self.background.hear_of_start(&mut self.local),
-                Item::State(state) => {
-                    // What it said under its last state must not be read under this one.
-                    if self
-                        .local
-                        .peers
-                        .run(from)
-                        .is_some_and(|run| run != state.run)
-                    {
-                        self.work.retain(|it| !it.message.body.is_reply());
-                    }
-                    self.local.peers.take_state(from, state)
-                }
+                Item::State(state) => self.take_state(from, state, Company::default()),
+                Item::StateWithoutDisk(state, company) => self.take_state(from, state, company),
+                Item::Company(company) => self.local.peers.hear_of_company(&company),
                 Item::Serve(item) => self.work.push_back(work(traffic, Body::Serve(item))),
                 Item::Lease(message) => self.work.push_back(work(traffic, Body::Lease(message))),
                 Item::Sync(message) => self
@@ -147,6 +139,14 @@ impl Node {
             }
         }
         true
+    }
+
+    fn take_state(&mut self, from: NodeId, state: State, company: Company) {
+        // What it said under its last state must not be read under this one.
+        if (self.local.peers.run(from)).is_some_and(|run| run != state.run) {
+            self.work.retain(|it| !it.message.body.is_reply());
+        }
+        self.local.peers.take_state(from, state, company)
     }
 
     pub(super) fn receive_packet(&mut self, from: NodeId, packet: Packet) {

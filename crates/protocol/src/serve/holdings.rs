@@ -27,7 +27,7 @@ use crate::store::Digest;
 
 use crate::time::millis;
 use crate::timing::serve::LONG_ROUND_TRIP;
-use crate::{Map, Time, pieces};
+use crate::{Level, Map, Time, pieces};
 
 /// Beyond this many they become one, with no backer.
 const MAX_EPISODES: usize = 64;
@@ -46,6 +46,8 @@ const STATE_BURST_BYTES: usize = 512 << 10;
 pub(crate) struct Holdings {
     /// The life of the disk, whether the node has the use of it, and whether it is full.
     run: Option<(Id, [bool; 2])>,
+    /// It has failed while this process had it.
+    has_lost_disk: bool,
     episodes: Vec<Episode>,
     scope: OwnScope,
     /// The version in which the node last let go of rows.
@@ -88,6 +90,11 @@ struct Episode {
 }
 
 impl Episode {
+    fn short_partitions(&self) -> Vec<Partition> {
+        let all = self.partitions.iter().copied();
+        all.filter(|it| self.short.contains_key(it)).collect()
+    }
+
     /// Drops the partitions that have no short writes and now have other owners, once those are half. An episode that began under a
     /// ring of a few founders would otherwise have every read in the cluster ask this node.
     fn narrow(&mut self, ring: &Ring) -> bool {
@@ -140,32 +147,55 @@ impl Telling {
 }
 
 impl Holdings {
-    /// Says whether the disk has begun another life. The node then holds whatever that says.
+    /// Says whether the disk has begun another life. The node then holds whatever that says. If it has failed, the node
+    /// [goes on saying](super::peers::failed_holders) what it held.
     pub fn follow_run(&mut self, turn: &mut Turn) -> bool {
         if self.run.is_some_and(|(run, _)| run == turn.run) {
             return false;
         }
-        if self
-            .run
-            .replace((turn.run, [turn.has_disk(), turn.store.is_full()]))
-            .is_none()
-        {
+        let run = (turn.run, [turn.has_disk(), turn.store.is_full()]);
+        let had_disk = self.run.is_some_and(|(_, [has_disk, _])| has_disk);
+        if self.run.replace(run).is_none() {
             self.awaits_list_until = Some(turn.now + SILENT);
         }
-        self.episodes.clear();
         self.version += 1;
+        match turn.store.is_open() {
+            true if std::mem::take(&mut self.has_lost_disk) => self.go_on_holding(turn),
+            true => self.hold_what_is_on_disk(turn),
+            false => {
+                self.has_lost_disk |= had_disk;
+                self.is_pressing |= !self.episodes.is_empty();
+            }
+        }
+        self.scope.follow_ring(turn);
+        self.is_to_hear = Audience::Everybody;
+        self.publish(turn);
+        true
+    }
+
+    /// The disk has been opened again, and numbers its batches anew. After a salvage it could not say what it holds.
+    fn go_on_holding(&mut self, turn: &mut Turn) {
+        for episode in &mut self.episodes {
+            (episode.short.values_mut()).for_each(|it| *it = turn.store.latest_batch());
+            episode.backing = Backing::default();
+        }
+        self.note_on_disk(turn);
+    }
+
+    fn hold_what_is_on_disk(&mut self, turn: &mut Turn) {
         let noted = turn.store.held_partitions().map(<[_]>::to_vec);
         // A disk with no note is an older release's, or has been salvaged.
         let partitions = noted.unwrap_or_else(|| {
             let all = turn.settings.layout.all_partitions();
             all.filter(|it| turn.store.row_count(*it) > 0).collect()
         });
+        let earlier = self.all_partitions();
+        if (partitions.iter()).any(|it| earlier.binary_search(it).is_err()) {
+            turn.peers.doubt_company();
+        }
+        self.episodes.clear();
         self.hold_all(turn, partitions);
         self.note_on_disk(turn);
-        self.scope.follow_ring(turn);
-        self.is_to_hear = Audience::Everybody;
-        self.publish(turn);
-        true
     }
 
     fn hold_all(&mut self, turn: &Turn, partitions: Vec<Partition>) {
@@ -191,6 +221,9 @@ impl Holdings {
         backer: Option<Voter>,
         audience: Audience,
     ) -> Version {
+        if turn.settings.level < Level::V13 {
+            turn.peers.doubt_company();
+        }
         let ring = turn.view.ring();
         let owners = ring.owners(partition).digest();
         let suits = |it: &Episode| {
@@ -297,7 +330,10 @@ impl Holdings {
             self.tell_outdated(turn, 1);
         }
         let held: usize = self.episodes.iter().map(|it| it.partitions.len()).sum();
-        if turn.now - self.reviewed >= REST_PER_PARTITION * held as u32 {
+        if held == 0 {
+            turn.peers.part_company();
+        }
+        if turn.now - self.reviewed >= REST_PER_PARTITION * held as u32 && turn.store.is_open() {
             self.reviewed = turn.now;
             self.review_episodes(turn);
         }
@@ -355,6 +391,7 @@ impl Holdings {
         if turn.peers.take_oversight() {
             for partition in turn.partitions.strays().clone() {
                 if turn.partitions.of(partition).ownership == Ownership::Releasing {
+                    turn.peers.doubt_company();
                     self.hold(turn, partition, None, Audience::Everybody);
                 }
             }
@@ -369,8 +406,13 @@ impl Holdings {
             std::mem::replace(&mut self.published, (self.version, turn.view.digest()));
         let is_news = earlier != self.version;
         if is_news {
+            // With no disk it takes no further write, so the partitions that have none need not be named.
+            let has_failed = !turn.store.is_open() && !self.episodes.is_empty();
             let holding = |it: &Episode| Holding {
-                partitions: Steps::to(&it.partitions),
+                partitions: match has_failed {
+                    true => Steps::to(&it.short_partitions()),
+                    false => Steps::to(&it.partitions),
+                },
                 backer: it.backer,
             };
             let holdings = self.episodes.iter().map(holding).collect();
@@ -382,10 +424,14 @@ impl Holdings {
                 holdings,
                 scope: self.scope.declaration(),
             };
-            let item = Item::State(state.clone()).encode();
+            let company = turn.peers.own_company();
+            let item = match has_failed && turn.settings.level >= Level::V13 {
+                true => Item::StateWithoutDisk(state.clone(), company.clone()).encode(),
+                false => Item::State(state.clone()).encode(),
+            };
             let most_bytes = STATE_BURST_BYTES / turn.view.present().len().max(1);
             (turn.peers.channel).set_state(pieces::split(item, most_bytes));
-            turn.peers.take_state(turn.me, state);
+            turn.peers.take_state(turn.me, state, company);
         }
         let (view, peers) = (turn.view, &*turn.peers);
         (self.untold).retain(|node, _| view.is_present(*node) || peers.unlisted().contains(node));
@@ -503,6 +549,8 @@ impl super::Serve {
 
     /// Call at each beat.
     pub fn regain_backers(&mut self, turn: &Turn, pulled: Pulled) {
-        self.holdings.regain_backers(turn, pulled);
+        if turn.store.is_open() {
+            self.holdings.regain_backers(turn, pulled);
+        }
     }
 }

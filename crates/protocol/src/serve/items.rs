@@ -8,6 +8,7 @@ use cartwheel_ring::{Key, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub(crate) use super::peers::failed_holders::Company;
 use super::read::receipts::Tips;
 use crate::Time;
 use crate::expiry::{Belief, Evidence, Renewal, Witness};

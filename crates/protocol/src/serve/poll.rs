@@ -3,7 +3,7 @@
 //! It must hear R voters, and every holder that was known as it began, or that holder's backer. It asks the fewest prompt
 //! nodes that can give it that, and everybody if those are too few. If a holder is silent it asks every owner, since
 //! one may have fetched what that holds. It heeds the holders that it hears of meanwhile too, since their word may have
-//! been on a slow link.
+//! been on a slow link. It has no quorum while [failed disks](super::peers::failed_holders) may have a write's every copy.
 //!
 //! A holder may let go of a row between the voters' answers and its own. Every owner has the row by then. So if a holder
 //! has let go of any since it last said what it holds, a voter is asked again, in a new **round**.
@@ -12,6 +12,7 @@ use cartwheel_ring::{NodeId, Owners, Partition};
 use smallvec::SmallVec;
 
 use super::items::Tenure;
+use super::peers::failed_holders::Hidden;
 use super::peers::{Holder, Life};
 use super::route::{Few, Route};
 use super::{Duty, Peers, Request, Standing, Tag, ToReplica, Turn, Vote, Voter, Waiter};
@@ -49,6 +50,9 @@ pub(crate) struct Poll {
     awaits_word: bool,
     /// No holder is asked until an owner has voted or is silent, however few they are.
     pub puts_off_holders: bool,
+    /// The R that its client has chosen.
+    chosen_r: Option<usize>,
+    hidden: Hidden,
 }
 
 /// A node that the poll has turned to.
@@ -102,9 +106,15 @@ impl Poll {
             has_met_another_ring: false,
             awaits_word: !follow(turn, partitions),
             puts_off_holders: false,
+            chosen_r: None,
+            hidden: Hidden::Nothing,
         };
         poll.follow_holders(turn);
         poll
+    }
+
+    pub fn with_r(self, chosen_r: Option<usize>) -> Self {
+        Self { chosen_r, ..self }
     }
 
     /// Takes on the holders that are now known, unless they have been asked already.
@@ -120,6 +130,10 @@ impl Poll {
         if self.awaits_word {
             return;
         }
+        let r = self.chosen_r.unwrap_or(self.usual_r);
+        let promised_w = ((turn.view.replicas() + 1).saturating_sub(r)).min(turn.settings.w);
+        self.hidden =
+            turn.hidden_by_failed_disks(&self.partitions, promised_w, |it| self.has_writes_of(it));
         let news = turn.peers.holders.news;
         if std::mem::replace(&mut self.followed, news) == news {
             return;
@@ -371,10 +385,11 @@ impl Poll {
         }
     }
 
-    /// Whether it lacks the word of some holder that is not silent, or of an owner in the place of one.
+    /// Whether it lacks the word of some holder that is not silent, or of an owner in the place of one. Or failed disks may hide a write.
     pub fn awaits_holders(&self, peers: &Peers) -> bool {
         self.awaits_word
             || self.awaits_round()
+            || self.hidden != Hidden::Nothing
             || (self.has_holders() && !self.wanted_for_holders(peers).is_empty())
     }
 
@@ -413,7 +428,12 @@ impl Poll {
             .filter(|it| it.is_due || it.awaited.is_some());
         wanted.extend(further.map(|it| it.node));
 
-        let mut outlook = Outlook::default();
+        let awaits_fellows = self.hidden == Hidden::Unknown;
+        let mut outlook = Outlook {
+            expects_reply: awaits_fellows,
+            expects_first_reply: awaits_fellows,
+            may_get_reply: false,
+        };
         for (place, node) in wanted.into_iter().enumerate() {
             if turn.peers.standing(node, Duty::Reading) != Standing::Silent {
                 outlook.expects_reply = true;
@@ -512,14 +532,6 @@ impl Poll {
     fn wanted_for_holders(&self, peers: &Peers) -> Few {
         let has_answered = |node| self.voice(node).is_some_and(|it| it.answered.is_some());
         let is_in_reach = |node: &NodeId| peers.standing(*node, Duty::Reading) != Standing::Silent;
-        let has_backed = |Voter { node, run }| {
-            let voter = self
-                .voice(node)
-                .filter(|it| it.readiness == Readiness::Quorum);
-            voter
-                .and_then(|it| it.answered)
-                .is_some_and(|(answered_in, _)| answered_in == run)
-        };
         let may_back = |Voter { node, run }| {
             self.owners.contains(&node)
                 && !self.has_replied(node)
@@ -529,7 +541,7 @@ impl Poll {
         let mut wanted = Few::new();
         for holder in self.holders.iter().filter(|it| !has_answered(it.node)) {
             match holder.backer {
-                Some(backer) if has_backed(backer) => {}
+                Some(backer) if self.has_backed(backer) => {}
                 Some(backer) if may_back(backer) => wanted.push(backer.node),
                 _ if is_in_reach(&holder.node) => wanted.push(holder.node),
                 _ => wanted.extend(
@@ -541,6 +553,25 @@ impl Poll {
             }
         }
         wanted
+    }
+
+    fn has_backed(&self, Voter { node, run }: Voter) -> bool {
+        let voter = self
+            .voice(node)
+            .filter(|it| it.readiness == Readiness::Quorum);
+        voter
+            .and_then(|it| it.answered)
+            .is_some_and(|(answered_in, _)| answered_in == run)
+    }
+
+    /// Whether the holder or its backer has shown its copy.
+    fn has_writes_of(&self, holder: &Holder) -> bool {
+        let has_shown = |it: &Voice| {
+            it.answered.is_some()
+                && (it.readiness > Readiness::WriteOnly || self.is_holder(it.node))
+        };
+        self.voice(holder.node).is_some_and(has_shown)
+            || holder.backer.is_some_and(|it| self.has_backed(it))
     }
 
     fn awaits_round(&self) -> bool {

@@ -1001,3 +1001,98 @@ mod known_issues {
         assert_eq!(read_plainly_too_behind_a_full_link(), "1 mug");
     }
 }
+
+/// It stays so, however often the node opens it again.
+fn ruin_disk(cluster: &mut Cluster, host: Host) {
+    cluster.fail_reads(host);
+    cluster.fill_disk(host);
+    cluster.submit(host, &cart("other"), Request::Write(add("pen", 1)));
+    cluster.run_for(seconds(5));
+}
+
+/// Two fallbacks save a mug in a cut, which still stands. Gives them, and a reader beyond it.
+fn with_two_holders(key: &Key) -> (Cluster, [Host; 2], Host) {
+    let (mut cluster, [a, b, _]) = nine(key);
+    let fallbacks = neighbours(&cluster, a);
+    save_in_a_cut(&mut cluster, &fallbacks, key);
+    (cluster, fallbacks[..].try_into().unwrap(), b)
+}
+
+fn assert_is_degraded(cluster: &mut Cluster, reader: Host, key: &Key) {
+    assert_eq!(cluster.shows(reader, key), "nothing (degraded)");
+    let strictly = read_strictly(cluster, reader, key, 2);
+    assert!(strictly.starts_with("refused"), "{strictly}");
+}
+
+#[test]
+fn a_read_is_degraded_while_every_disk_of_a_write_has_failed() {
+    let key = cart("k");
+    let (mut cluster, holders, reader) = with_two_holders(&key);
+    holders.iter().for_each(|it| ruin_disk(&mut cluster, *it));
+    heal(&mut cluster);
+    assert_is_degraded(&mut cluster, reader, &key);
+    cluster.mend_disk(holders[0]);
+    cluster.run_for(seconds(10));
+    assert_eq!(read_strictly(&mut cluster, reader, &key, 2), "1 mug");
+}
+
+#[test]
+fn a_failed_holder_names_a_fellow_that_died_before_it_could_tell_the_reader() {
+    let key = cart("k");
+    for failed in [0, 1] {
+        let (mut cluster, holders, reader) = with_two_holders(&key);
+        ruin_disk(&mut cluster, holders[failed]);
+        cluster.crash(holders[1 - failed]);
+        heal(&mut cluster);
+        assert_is_degraded(&mut cluster, reader, &key);
+    }
+}
+
+#[test]
+fn a_failed_holders_fellow_on_an_empty_disk_does_not_speak_for_it() {
+    let key = cart("k");
+    let (mut cluster, [failed, wiped], reader) = with_two_holders(&key);
+    ruin_disk(&mut cluster, failed);
+    cluster.wipe(wiped);
+    heal(&mut cluster);
+    cluster.restart(wiped);
+    cluster.run_for(seconds(20));
+    assert_is_degraded(&mut cluster, reader, &key);
+}
+
+#[test]
+fn a_holder_that_restarted_before_its_disk_failed_takes_any_member_for_its_fellow() {
+    let key = cart("k");
+    let (mut cluster, [failed, dead], reader) = with_two_holders(&key);
+    cluster.restart(failed);
+    cluster.run_for(seconds(5));
+    ruin_disk(&mut cluster, failed);
+    cluster.crash(dead);
+    heal(&mut cluster);
+    assert_is_degraded(&mut cluster, reader, &key);
+}
+
+#[test]
+fn one_failed_holder_degrades_no_read_although_a_stranger_is_dead() {
+    let key = cart("k");
+    let (mut cluster, [failed, _], reader) = with_two_holders(&key);
+    ruin_disk(&mut cluster, failed);
+    cluster.crash(neighbours(&cluster, reader)[0]);
+    heal(&mut cluster);
+    assert_eq!(read_strictly(&mut cluster, reader, &key, 2), "1 mug");
+}
+
+#[test]
+fn a_failed_holders_fellow_may_die_once_it_has_handed_its_copy_over() {
+    let key = cart("k");
+    let (mut cluster, [a, reader, _]) = nine(&key);
+    let fallbacks = neighbours(&cluster, a);
+    save_on_the_small_side(&mut cluster, &fallbacks, &key);
+    ruin_disk(&mut cluster, fallbacks[0]);
+    heal(&mut cluster);
+    cluster.run_for(seconds(30));
+    assert_eq!(read_strictly(&mut cluster, reader, &key, 2), "1 mug");
+    cluster.crash(fallbacks[1]);
+    cluster.run_for(seconds(10));
+    assert_eq!(read_strictly(&mut cluster, reader, &key, 2), "1 mug");
+}

@@ -454,8 +454,25 @@ impl Copies {
         }
     }
 
-    /// Adds a stand-in for each node that is silent or stuck. Says whether W nodes may yet have the write.
-    pub fn make_up_numbers(&mut self, turn: &Turn) -> bool {
+    /// Adds a stand-in for each node that is silent or stuck, and tells the nodes of a short write of each other. Says whether W nodes
+    /// may yet have the write.
+    pub fn make_up_numbers(&mut self, turn: &mut Turn) -> bool {
+        let has_enough = self.add_stand_ins(turn);
+        if self.is_short {
+            let mut holders = SmallVec::<[_; 3]>::new();
+            for place in 0..self.targets.len() {
+                let is_spared = self.can_spare(turn.peers, place);
+                let target = &self.targets[place];
+                let holds = (target.sent).is_some_and(|(sent, _)| sent != Keeping::Plain);
+                let is_due = !is_spared && target.standing(turn.peers) != Standing::Silent;
+                holders.extend((holds || is_due).then_some(target.node));
+            }
+            turn.tell_company(self.w, &holders);
+        }
+        has_enough
+    }
+
+    fn add_stand_ins(&mut self, turn: &Turn) -> bool {
         let peers = &*turn.peers;
         let in_prospect = self
             .targets

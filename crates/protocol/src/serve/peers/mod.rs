@@ -5,6 +5,7 @@
 
 mod blocked;
 mod debts;
+pub(super) mod failed_holders;
 pub(super) mod following;
 mod holders;
 mod parting;
@@ -22,6 +23,7 @@ use self::blocked::Backlog;
 use self::blocked::Blocked;
 use self::debts::Debts;
 pub(crate) use self::debts::{Duty, Standing};
+use self::failed_holders::{Companies, Company};
 use self::following::{Following, Follows};
 pub(crate) use self::holders::Holder;
 use self::holders::KnownHolders;
@@ -47,6 +49,7 @@ const DISTANCE_STEP_MICROS: u128 = 4000;
 pub(crate) struct Peers {
     pub channel: Channel,
     pub holders: KnownHolders,
+    companies: Companies,
     quorums: KnownQuorums,
     pub keepers: super::Keepers,
     following: Following,
@@ -171,6 +174,7 @@ impl Peers {
         Self {
             channel: Channel::default(),
             holders: KnownHolders::default(),
+            companies: Companies::default(),
             quorums: KnownQuorums::default(),
             keepers: Default::default(),
             following: Following::default(),
@@ -555,6 +559,11 @@ impl Peers {
         self.channel.send(to, track_for(bytes.len()), &bytes);
     }
 
+    fn send_item(&mut self, to: NodeId, item: &item::Item) {
+        let bytes = item.encode();
+        self.channel.send(to, track_for(bytes.len()), &bytes);
+    }
+
     fn note_debt(&mut self, node: NodeId, duty: Duty, tag: Tag) {
         let now = self.now;
         self.record(node).debts.add(duty, tag, now);
@@ -775,11 +784,13 @@ impl Peers {
             holdings,
             scope,
         }: State,
+        company: Company,
     ) {
         if self.is_from_a_leaver(from, run) {
             return;
         }
         let peer = self.record(from);
+        let had_disk = !peer.lacks_disk;
         let is_new_run = peer.run.replace(run).is_some_and(|earlier| earlier != run);
         self.has_changed |= std::mem::replace(&mut peer.lacks_disk, !has_disk) == has_disk;
         let was_full = std::mem::replace(&mut self.record(from).is_full, is_full);
@@ -793,6 +804,7 @@ impl Peers {
         self.record(from).stated = self.now;
         self.keepers.note_room(from, is_full);
         self.holders.replace(from, (run, version), holdings);
+        self.note_failure(from, (!has_disk).then_some(company), had_disk);
         self.take_scope(from, scope);
     }
 
@@ -857,6 +869,7 @@ impl Peers {
             self.laggards.remove(&node);
             end_its_life(self, node);
             self.holders.forget(node);
+            self.note_failure(node, None, false);
             self.keepers.note_room(node, false);
             self.take_scope(node, None);
             // A request that began under the ring before may still turn to it.
@@ -870,6 +883,7 @@ impl Peers {
         self.review_partings();
         self.time_laggards_again();
         self.review_interests();
+        self.review_companies();
         self.debtors.retain(|node| {
             let Peer { debts, blocked, .. } =
                 &mut **self.records.get_mut(node).expect("a debtor has a record");

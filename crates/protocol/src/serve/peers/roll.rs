@@ -111,6 +111,7 @@ impl Peers {
                 tag.id == self.roll.id && self.unheard.remove(&from) && self.unheard.is_empty();
             if !self.unheard.contains(&from) {
                 self.has_changed |= self.following.awaited.remove(&from);
+                self.has_changed |= self.has_failed_holders();
                 let peer = self.record(from);
                 peer.called = None;
                 if peer.follows == Follows::Soon {

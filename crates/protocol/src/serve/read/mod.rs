@@ -121,9 +121,9 @@ impl Reading {
             turn.partitions.of(partition),
         );
         let mut reading = Self {
+            poll: Poll::new(turn, id, owners, &[partition]).with_r(read.r),
             read,
             known_dead,
-            poll: Poll::new(turn, id, owners, &[partition]),
             began: now,
             next_round: now,
             answered: SmallVec::new(),
