@@ -13,6 +13,8 @@ use crate::timing::{STRAIN_BEGINS, STRAIN_MEMORY, SYMPTOMS_PAUSE, SYMPTOMS_WEIGH
 
 /// Fewer may have trouble of their own.
 const SEVERAL: usize = 4;
+/// A strained node probes seldom, and so sees fewer symptoms on a link that is as thin as before.
+const ONCE_STRAINED: usize = 2;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Strain {
@@ -27,7 +29,11 @@ impl Strain {
         if let Some(place) = (self.peers.iter_mut()).find(|it| it.is_none_or(|it| it == peer)) {
             *place = Some(peer);
         }
-        if !self.peers.contains(&None) && now - self.last_raised >= SYMPTOMS_PAUSE {
+        let needed = match self.is_high(now) {
+            true => ONCE_STRAINED,
+            false => SEVERAL,
+        };
+        if !self.peers[..needed].contains(&None) && now - self.last_raised >= SYMPTOMS_PAUSE {
             let level = (self.level(now) + SYMPTOMS_WEIGHT).min(STRAIN_BEGINS + STRAIN_MEMORY);
             *self = Self {
                 drains: now + level,
