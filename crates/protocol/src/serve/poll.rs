@@ -435,7 +435,9 @@ impl Poll {
             may_get_reply: false,
         };
         for (place, node) in wanted.into_iter().enumerate() {
-            if turn.peers.standing(node, Duty::Reading) != Standing::Silent {
+            if turn.peers.standing(node, Duty::Reading) != Standing::Silent
+                || self.is_holder(node) && turn.peers.may_be_only_far(node)
+            {
                 outlook.expects_reply = true;
                 outlook.expects_first_reply |= place < first_replies || !self.has_replied(node);
                 self.put(turn, node, &question);
@@ -543,7 +545,9 @@ impl Poll {
             match holder.backer {
                 Some(backer) if self.has_backed(backer) => {}
                 Some(backer) if may_back(backer) => wanted.push(backer.node),
-                _ if is_in_reach(&holder.node) => wanted.push(holder.node),
+                _ if is_in_reach(&holder.node) || peers.may_be_only_far(holder.node) => {
+                    wanted.push(holder.node)
+                }
                 _ => wanted.extend(
                     self.owners
                         .iter()

@@ -1096,3 +1096,29 @@ fn a_failed_holders_fellow_may_die_once_it_has_handed_its_copy_over() {
     cluster.run_for(seconds(10));
     assert_eq!(read_strictly(&mut cluster, reader, &key, 2), "1 mug");
 }
+
+/// A link that is full lets an answer through now and then, and too few to be timed by.
+#[test]
+fn a_read_waits_for_holders_whose_one_answer_was_very_slow() {
+    let key = cart("k");
+    let (mut cluster, holders, reader) = with_two_holders(&key);
+    heal(&mut cluster);
+    cluster.run_for(seconds(2));
+
+    cluster.hold_if_any(move |item| holders.contains(&item.to) && item.pings());
+    let link = SlowLink {
+        delay: millis(2500),
+        ..SlowLink::default()
+    };
+    let slowness = cluster.slow_link(&holders, &[reader], link);
+    cluster.submit(reader, &key, Request::Read(plainly(2)));
+    cluster.run_for(millis(20));
+    cluster.cut(&[reader], &holders);
+    cluster.run_for(millis(2700));
+    cluster.mend_link(slowness);
+    let read = cluster.submit(reader, &key, Request::Read(strictly(2)));
+    cluster.run_for(seconds(3));
+    cluster.mend_all();
+    cluster.wait(read);
+    assert_eq!(cluster.says(read), "1 mug");
+}

@@ -32,6 +32,7 @@ use self::quorums::KnownQuorums;
 pub(crate) use self::quorums::Quorums;
 use super::{Concern, CopyNews, Item, Reply, Request, State, Tag, ToReplica};
 use crate::message::Id;
+use crate::timing::health::LONGEST_PRESUMED_ROUND_TRIP;
 use crate::timing::serve::{
     ALARM_AFTER, CATCHING_UP_MEMORY, GIVE_UP, GIVE_UP_IF_HEARD, HUNG_PATIENCE, LATE_ANSWER,
     LATE_WORK, LONG_ROUND_TRIP, LONGEST_FOUNDING, PROBE_PAUSE, REJOIN, SLOWNESS_MEMORY, VOTE_TRIAL,
@@ -251,6 +252,15 @@ impl Peers {
     /// Whether it is silent, or has no disk. One that is only full still votes, and answers syncs.
     pub fn is_absent(&self, node: NodeId) -> bool {
         self.standing(node, Duty::Reading) == Standing::Silent
+    }
+
+    /// Whether it is silent only by round trips that are out of date. Its last answer took so long that the next may be on its way.
+    /// A link that is full gives too few answers for the channel to believe that.
+    pub fn may_be_only_far(&self, node: NodeId) -> bool {
+        self.records.get(&node).is_some_and(|it| {
+            let took = (it.answered - it.reached).min(LONGEST_PRESUMED_ROUND_TRIP);
+            it.is_far && !it.lacks_disk && self.now - it.answered < SILENT + 2 * took
+        })
     }
 
     /// A search of a large cluster leaves most members untried, so there a node must have shown it.
