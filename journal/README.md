@@ -306,7 +306,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [`can-stop` relied on full disks](bug-can-stop-relies-on-full-disks.md) (fixed).
 - [The feed called an expiry from before the upgrade a delete](bug-old-expiry-passes-for-a-delete.md) (fixed): an old row gets the lowest epitaph, and its entries' order decides.
 - [The feed missed what leavers had passed on to an earlier build](bug-feed-misses-old-inherited-changes.md) (fixed).
-- [Reads pass over holders whose disks have failed](bug-reads-pass-over-failed-holders.md) (open).
+- [Reads pass over holders whose disks have failed](bug-reads-pass-over-failed-holders.md) (fixed): a holder names who else got its writes.
+- [A read passes over holders behind a full link](bug-reads-pass-over-far-holders.md) (fixed): one slow answer earns a wait.
 - [Two leaves at once can leave fewer than W members](bug-two-leaves-go-below-w.md) (open).
 - [A retry left its cart a short deadline that had never seen it](bug-retry-leaves-a-short-deadline.md) (fixed).
 - [A retry can shorten a renewal that a checkout has voided](bug-retry-shortens-a-void-renewal.md) (fixed).

@@ -57,4 +57,4 @@ The list has 25 seeds, where it had 23, and few are the same. To tell chance fro
 
 Five more of about 25 is within chance, so that neither shows nor rules out a small regression. Seed 1927 went from 7.6 to 19.9 s, and was not traced.
 
-The one miss is seed 79003944. A full link was dropping a holder's datagrams to the reader, which [passes for a cut](slow-or-cut.md#what-no-store-can-do). We did not trace why the other holder was not asked, nor the earlier build's three.
+The one miss is seed 79003944. A full link was dropping a holder's datagrams to the reader, but not all of them, so that was [a bug](bug-reads-pass-over-far-holders.md). We did not trace the earlier build's three.

@@ -111,7 +111,7 @@ The cost is that a cluster which is restored from before its growth has no stric
 ## Not proved: holders whose disks have failed
 
 The entry on copies out of reach also listed [a holder that is in reach with a failed disk](bug-reads-pass-over-failed-holders.md). That node is not silent, and knows which partitions it held, so the runs can be told apart.
-A store could call their reads degraded. One failed disk would then stop those strict and Redis reads until it is mended, or until its node is stopped, which would make them miss the write again. That is a trade-off and no proof, so it stays a known issue.
+A store could call their reads degraded. One failed disk would then stop those strict and Redis reads until it is mended, or until its node is stopped, which would make them miss the write again. That is a trade-off and no proof. The bug has since been fixed without that cost, by having the holder name the nodes with the other copies.
 
 ## Right as they are
 
