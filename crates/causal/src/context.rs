@@ -77,7 +77,9 @@ impl Context {
             ..*run
         };
         let labels = Labels::of_fields(fields.iter().map(|(name, _)| &name[..]));
-        let row = Row::joining(labels, row.runs.iter().map(renumber).collect());
+        let is_trace = |run: &Run| run.state == DEAD && run.span.lane.holds_traces();
+        let runs = row.runs.iter().map(renumber).filter(|it| !is_trace(it));
+        let row = Row::joining(labels, runs.collect());
         Self {
             row,
             ..Self::default()

@@ -15,7 +15,7 @@
 use crate::dots::Dots;
 use crate::labels::Kind;
 use crate::row::{DEAD, Run};
-use crate::{Context, Lane, Plan, Row, Sign, Span};
+use crate::{Context, Lane, Plan, Row, Span};
 
 /// No actor has this bit.
 const SHADOW: u64 = 1 << 63;
@@ -45,7 +45,8 @@ impl Row {
         if !self.labels.iter().any(|it| is_line(it.field)) {
             return Self::default();
         }
-        let ending = self.runs.iter().filter(|run| run.state != DEAD);
+        let ending =
+            (self.runs.iter()).filter(|run| run.state != DEAD && !run.span.lane.holds_traces());
         let from_the_start = |span| shadow(Span { start: 0, ..span });
         Self::of_dead(&ending.map(|run| from_the_start(run.span)).collect())
     }
@@ -79,13 +80,12 @@ impl Row {
     pub fn shadows(&self) -> Self {
         let buried = self.burials.dots();
         let all = self.spans().chain(buried.spans());
-        let is_shadow =
-            |it: &Span| it.lane.shadowed().is_some() && Sign::in_lane(it.lane).is_none();
+        let is_shadow = |it: &Span| it.lane.shadowed().is_some() && it.lane.number() <= SHARED_LANE;
         Self::of_dead(&all.filter(is_shadow).collect())
     }
 
     /// Whether an emptying has ended any of these dots, or a later one in its lane.
-    pub(crate) fn was_emptied_of(&self, dots: &Self) -> bool {
+    pub fn was_emptied_of(&self, dots: &Self) -> bool {
         Dots::from_iter(self.shadows().spans()).meets(&dots.spans().map(shadow).collect())
     }
 }
@@ -99,7 +99,12 @@ impl Plan {
     /// Whether the cart is without a line at some point of the write, as far as its writer knows.
     pub(crate) fn empties(&self, context: &Context) -> bool {
         let removed = self.removals_before_its_lines().map(|field| &field[..]);
+        // Its delta would pass for a set's, although a removal out of its sight may have left no other line.
+        let refills = || (self.removals_before_its_lines()).any(|it| self.assigned(it).is_some());
         !self.is_for_an_object
-            && (self.clears() || self.follows_an_expiry || context.has_no_line_but(removed))
+            && (self.clears()
+                || self.follows_an_expiry
+                || context.has_no_line_but(removed)
+                || refills())
     }
 }

@@ -1,18 +1,20 @@
 //! A row as bytes: the same on disk, between nodes, and inside contexts and tokens.
 //!
 //! ```text
-//! row   = (label-count << 1 | has-more) label* [more] [epitaph] (run | shadow)* receipt*   the empty row is no bytes at all
+//! row   = (label-count << 1 | has-more) label* [more] [epitaph] (run | shadow | traces)* receipt*   the empty row is no bytes at all
 //! more  = notes | 0 0 (stamp-bytes << 1 | has-notes) stamps [notes]
 //! notes = aliases | 0 burials (aliases | 0)
 //! run   = head [lane-step] [gap] units
 //! head  = state << 2 | has-lane-step << 1 | has-gap                     state: 0 is dead, else 1 + label
 //! shadow = ((1 + label-count + place) << 2 | has-gap) [gap]
+//! traces = ((1 + label-count + place) << 2 | 2) units                  from 0, of the actor whose lane 0 ends at that place
 //! epitaph = ((1 + label-count + (units >> 40)) << 2) units:5            a dead run from the start of `Lane::EPITAPH`
 //! ```
 //!
 //! Numbers are LEB128. A run starts where the last one in its lane ended unless it has a gap, so the
 //! usual run takes two bytes. Decoding accepts only the one form that [`Row::encode`] produces.
 //! A shadow (`emptied.rs`) gives the place of the last run in the lane that it shadows, and how far short of that it ends.
+//! In a row with traces (`removals.rs`), a sole label that is an expiry's mark is the one byte 0.
 //! The tickets of each line are packed under one label (`packing.rs`). `receipts.rs` has the form of a receipt, and `stamps.rs` that of the stamps.
 
 use serde::de::Error as _;
@@ -29,6 +31,9 @@ const HAS_GAP: u64 = 1;
 const HAS_LANE_STEP: u64 = 2;
 /// Those of an epitaph.
 const LOW_BYTES: usize = 5;
+/// The label that is all that an expired key has, and the byte that may stand for it. No first label begins so.
+const EXPIRED: &[u8] = b"\x0e\xffe";
+const SHORT_EXPIRED: u8 = 0;
 /// No notes begin so.
 const BEFORE_STAMPS: [u8; 2] = [0, 0];
 const NOWHERE: Span = Span {
@@ -56,7 +61,10 @@ impl Row {
             &mut out,
             (labels.len() as u64) << 1 | u64::from(self.has_notes() || has_stamps),
         );
-        out.extend_from_slice(labels.encoded());
+        match self.has_the_short_label() {
+            true => out.push(SHORT_EXPIRED),
+            false => out.extend_from_slice(labels.encoded()),
+        }
         if has_stamps {
             out.extend(BEFORE_STAMPS);
             let start = out.len();
@@ -83,6 +91,15 @@ impl Row {
                 if gap > 0 {
                     put(&mut out, gap);
                 }
+                last = span;
+                continue;
+            }
+            if let Some(place) = as_traces(runs, run) {
+                put(
+                    &mut out,
+                    ((1 + labels.len() + place) as u64) << 2 | HAS_LANE_STEP,
+                );
+                put(&mut out, span.end);
                 last = span;
                 continue;
             }
@@ -114,7 +131,11 @@ impl Row {
         }
         crate::Census::count(|it| it.decodes += 1);
         let head = take(&mut bytes)?;
-        let labels = Labels::decode(head >> 1, &mut bytes)?;
+        let is_short = head >> 1 == 1 && bytes.first() == Some(&SHORT_EXPIRED);
+        let labels = match is_short {
+            true => Labels::decode(1, &mut { EXPIRED }).inspect(|_| bytes = &bytes[1..])?,
+            false => Labels::decode(head >> 1, &mut bytes)?,
+        };
         let (mut has_notes, mut stamps) = (head & 1 == 1, None);
         if has_notes && let Some(rest) = bytes.strip_prefix(&BEFORE_STAMPS) {
             bytes = rest;
@@ -138,9 +159,14 @@ impl Row {
             }
             let run = match (head >> 2).checked_sub(1 + labels.len() as u64) {
                 Some(high) if runs.is_empty() && head & 3 == 0 => take_epitaph(&mut bytes, high)?,
+                Some(place) if head & 3 == HAS_LANE_STEP => {
+                    take_traces(&mut bytes, place as usize, &runs)?
+                }
                 Some(place) => take_shadow(&mut bytes, head, place as usize, &runs)?,
                 None => Some(take_run(&mut bytes, head, last)?)
-                    .filter(|run| as_shadow(&runs, *run).is_none())
+                    .filter(|run| {
+                        as_shadow(&runs, *run).is_none() && as_traces(&runs, *run).is_none()
+                    })
                     .filter(|run| !(runs.is_empty() && is_epitaph(*run)))
                     .ok_or(Malformed)?,
             };
@@ -170,6 +196,7 @@ impl Row {
             || row.is_empty()
             || in_use.contains(&false)
             || row.has_outdated_notes()
+            || row.has_the_short_label() != is_short
         {
             return Err(Malformed);
         }
@@ -184,6 +211,11 @@ impl Row {
             Some(stamps) => row.with_encoded_stamps(stamps),
             None => Ok(row),
         }
+    }
+
+    /// No row of an earlier level has traces. The bytes that this saves keep an expired key with those within 40.
+    fn has_the_short_label(&self) -> bool {
+        self.labels.encoded() == EXPIRED && self.has_traces_of_removals()
     }
 
     pub(crate) fn has_notes(&self) -> bool {
@@ -247,6 +279,27 @@ fn as_shadow(runs: &[Run], Run { span, state }: Run) -> Option<(usize, u64)> {
         .checked_sub(1)?;
     let last = Some(runs[place].span).filter(|it| it.lane == lane)?;
     Some((place, last.end.checked_sub(span.end)?))
+}
+
+/// The place of a run that is encoded as traces.
+#[inline(always)]
+fn as_traces(runs: &[Run], Run { span, state }: Run) -> Option<usize> {
+    let is_plain = span.lane.holds_traces() && span.start == 0 && state == DEAD;
+    let lane = span.lane.shadowed().filter(|_| is_plain)?.actor().lane(0);
+    let place = runs.partition_point(|it| it.span.lane <= lane);
+    place
+        .checked_sub(1)
+        .filter(|it| runs[*it].span.lane == lane)
+}
+
+fn take_traces(bytes: &mut &[u8], place: usize, runs: &[Run]) -> Result<Run, Malformed> {
+    let lane = runs.get(place).ok_or(Malformed)?.span.lane;
+    let (lane, start, end) = (lane.actor().lane_of_traces(), 0, advance(bytes, 0)?);
+    let (span, state) = (Span { lane, start, end }, DEAD);
+    let is_sound = span.is_valid()
+        && runs.last().is_some_and(|last| last.span.lane < lane)
+        && as_traces(runs, Run { span, state }) == Some(place);
+    is_sound.then_some(Run { span, state }).ok_or(Malformed)
 }
 
 fn take_shadow(bytes: &mut &[u8], head: u64, place: usize, runs: &[Run]) -> Result<Run, Malformed> {

@@ -19,7 +19,7 @@ pub enum Sign {
 impl Sign {
     pub(crate) fn in_lane(lane: Lane) -> Option<Self> {
         let number = lane.shadowed()?.number().checked_sub(FIRST_LANE)?;
-        Some([Self::Flag, Self::Drop][usize::from(number % 2)])
+        (!lane.holds_traces()).then(|| [Self::Flag, Self::Drop][usize::from(number % 2)])
     }
 
     fn exactly_on(self, dots: &Row) -> impl Iterator<Item = Span> {

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::readings::SKEW;
 use super::records::{FIELDS, Lifetime, Record, is_involved, later, may_have_expired};
 use super::stamping::{Renewal, latest_birth, lines};
+use super::steps::Step;
 use super::timeline::{Timeline, common};
 use super::{DEADLINE, Deadline};
 
@@ -63,6 +64,9 @@ pub fn doubts(copy: &Row, delta: &Row, home: Belief, clock: impl FnOnce() -> Tim
     }
     let ends_a_merge = delta.has_moves();
     let (copy, delta) = (&*copy.hiding_moves(), &*delta.hiding_moves());
+    if Step::may_lack(copy, delta) {
+        return true;
+    }
     let (birth, own) = (
         latest_birth(lines(copy)),
         Lifetime::all_in(delta).map(|(_, it)| it),
@@ -175,7 +179,7 @@ pub struct Review<'a> {
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Correction {
     pub stamp: Option<Stamp>,
-    /// Records to end, and signs, as dead. Any addendum to its deadline is among them.
+    /// Records to end, and signs, as dead. Any addendum or amended step is among them.
     pub ended: Row,
     /// Only a read can tell what the write's [`Renewal`] should have done.
     pub needs_a_read: bool,
@@ -187,6 +191,12 @@ impl Review<'_> {
         if let Some((before, homes)) = self.outlines {
             let signs = self.signs(&correction.ended, &before.merge(homes));
             correction.ended = correction.ended.merge(&signs);
+            let after = before.merge(homes).merge(self.delta);
+            let steps = match after.merge(&correction.ended).has_line(DEADLINE) {
+                true => Step::amendments_in(homes, before),
+                false => Step::dots_in(&after),
+            };
+            correction.ended = correction.ended.merge(&steps);
         }
         correction
     }

@@ -1,7 +1,7 @@
 //! What is left of a deadline whose cart may have been emptied out of its sight.
 //!
 //! A deadline is **shaken** by a [flag](super::signs) that it does not list. It then holds only while the cart has a line from when it
-//! was given, which shows that it has not been empty since. Otherwise it is an **orphan**, and takes no line that it did not see. If
+//! was given, or [steps](super::steps), to show that it has not been empty since. Otherwise it is an **orphan**, and takes no line that it did not see. If
 //! there is also a drop that it does not list, it is **void**, and takes only what has been shown as expired.
 //!
 //! Release 0.2.0 saved no signs, so the **footing** of one of its deadlines shakes that instead. Emptying a cart kills the
@@ -15,6 +15,7 @@ use super::Deadline;
 use super::readings::SKEW;
 use super::records::{Addendum, Lifetime, Record, later};
 use super::stamping::lines;
+use super::steps::Past;
 use super::timeline::just_after;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,8 +72,10 @@ impl Lifetime {
     }
 
     /// Nor is it ever an orphan.
-    pub fn is_orphan(&self, row: &Row, last_end: Option<Deadline>) -> bool {
-        self.is_shaken(row) && !self.has_witness(row, last_end)
+    pub fn is_orphan(&self, dots: Span, row: &Row, last_end: Option<Deadline>) -> bool {
+        self.is_shaken(row)
+            && !self.has_witness(row, last_end)
+            && !Past::of(row).upholds(dots, self, last_end)
     }
 
     /// Whether the key has a string, or a line from when it was given. One from before the cart's `last_end` does not count.
@@ -80,8 +83,13 @@ impl Lifetime {
         let is_witness =
             |made| later(made, SKEW) < self.born_before && last_end < Some(Deadline::At(made));
         let gone = || row.dead().merge(&row.hidden_by_moves().unwrap_or_default());
+        // A line that has only a new value is still there, unless its write removed it first.
+        let is_left = |seen: Row| {
+            !seen.without(&row.ended()).is_empty()
+                || !(seen.is_empty() || row.was_emptied_of(&seen))
+        };
         lines(row).any(|(_, it)| is_witness(it.made))
-            || !self.covered.without(&gone()).is_empty()
+            || is_left(self.covered.without(&gone()))
             || row.has_line(STRING_FIELD)
     }
 

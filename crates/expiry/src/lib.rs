@@ -5,6 +5,7 @@
 //! - `stamping`: when a line was made, and which cart it joined. `amending`: what a write's replicas correct of that.
 //! - `timeline`, `spell`: which lines the records hide at a given time, and how a read then shows the cart.
 //! - `signs`: what a write records that a deadline may have missed. `footing`: what is then left of that deadline.
+//! - `steps`: what keeps such a deadline in force when its first lines have gone.
 //! - `epitaph`: whether a key's last cart expired or was emptied.
 //! - `readings`: what several machines' clocks say together.
 //! - `old_rows`: the stamps of carts that were stored without any.
@@ -22,6 +23,7 @@ pub mod records;
 mod signs;
 mod spell;
 mod stamping;
+mod steps;
 #[cfg(test)]
 mod tests;
 pub mod timeline;
@@ -36,5 +38,6 @@ pub use readings::{Clocks, Evidence};
 pub use records::{DEADLINE, Deadline, is_expiry_field, may_have_expired};
 pub use signs::{after_a_login, dots_of_lines, flags, with_signs};
 pub use stamping::{Renewal, stamp_at_home, stamp_of_attempt, stamped};
+pub use steps::Tracing;
 pub use timeline::{falls_due, unexpired};
 pub use writing::{Moment, cleared, complete, delta, ends_first, prepare};

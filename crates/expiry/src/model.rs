@@ -12,8 +12,8 @@ use super::stamping::lines;
 use super::tests::context_of;
 use super::timeline::Timeline;
 use super::{
-    Belief, Clocks, Deadline, Moment, Review, cleared, complete, delta, doubts, ends_first, flags,
-    outline, prepare, stamp_at_home, stamped, with_followers, with_signs,
+    Belief, Clocks, Deadline, Moment, Review, Tracing, cleared, complete, delta, doubts,
+    ends_first, flags, outline, prepare, stamp_at_home, stamped, with_followers, with_signs,
 };
 
 const SEEDS: u64 = 2000;
@@ -84,9 +84,14 @@ impl World {
         let delta = with_signs(delta(&plan, context, now, &allocation), context);
         let delta = &stamped(delta, stamp, |_| true);
 
-        let is_doubted = doubts(home, delta, Belief::of(home, delta).at_home(), || now)
-            || doubts(replica, delta, Belief::of(home, delta), || now);
-        let outlines = (&outline(home).merge(&outline(replica)), &Row::default());
+        let actor = Lane((nodes[0] as u64 + 1) << 12).actor();
+        let tracing = Tracing::of(home, delta, || now, || home.next_trace(actor));
+        let sent = &(tracing.iter()).fold(delta.clone(), |sent, it| sent.merge(&it.1));
+        let is_doubted = doubts(home, sent, Belief::of(home, delta).at_home(), || now)
+            || doubts(replica, sent, Belief::of(home, delta), || now);
+        let before = &outline(home).merge(&outline(replica));
+        let amendment = tracing.and_then(|it| it.0.amendment(before, delta, now));
+        let outlines = (before, &amendment.unwrap_or_default());
         let review = Review {
             delta: &delta.hiding_moves(),
             stamp: Some(stamp),
@@ -103,7 +108,7 @@ impl World {
         if is_degraded(nodes) {
             correction.ended = correction.ended.merge(&flags(delta, context, &allocation));
         }
-        self.store(nodes, delta);
+        self.store(nodes, sent);
         let amended = stamped(delta.clone(), correction.stamp.unwrap_or(stamp), |_| true);
         (self.amendments).push((nodes, amended.merge(&correction.ended)));
     }
@@ -126,6 +131,10 @@ impl World {
     fn remove(&mut self, nodes: Pair, read: &Read, clears: bool, random: &mut Rng) -> Lines {
         let mut lines = read.lines.clone();
         lines.retain(|_| clears || random.u8(..5) > 0);
+        self.take_out(nodes, read, lines, clears)
+    }
+
+    fn take_out(&mut self, nodes: Pair, read: &Read, lines: Lines, clears: bool) -> Lines {
         self.begin(format_args!("remove {nodes:?} {lines:?}, clear: {clears}"));
         let remove = |line: &u64| Change::Remove {
             field: line.to_string().as_bytes().into(),
@@ -182,6 +191,7 @@ impl World {
             latest: now,
             agree: true,
         }));
+        moment.list_traces(&row);
         moment.settle_by(&Vec::from_iter(
             nodes.iter().map(|it| self.rows[*it].clone()),
         ));
@@ -459,6 +469,11 @@ fn checkouts_are_to_deadlines_what_removals_are() {
 
 /// No deadline passes before the heal. With `any`, a request may reach any two nodes.
 fn split_against_redis(seed: u64, any: bool) {
+    split_with(seed, any, false, false);
+}
+
+/// With `is_one_sided`, only the small side takes requests in the split. With `is_exact`, no line may be late either.
+fn split_with(seed: u64, any: bool, is_one_sided: bool, is_exact: bool) {
     let (mut world, mut redis, random) =
         (World::of(seed), Redis::default(), &mut Rng::with_seed(seed));
     let sides: [&[usize]; 2] = [&[0, 1], &[2, 3, 4]];
@@ -471,7 +486,7 @@ fn split_against_redis(seed: u64, any: bool) {
         } else if any {
             &[0, 1, 2, 3, 4]
         } else {
-            sides[usize::from(step >= cut && random.bool())]
+            sides[usize::from(step >= cut && (is_one_sided || random.bool()))]
         };
         let nodes = two_of(side, random);
         match random.u8(..9) {
@@ -520,6 +535,7 @@ fn split_against_redis(seed: u64, any: bool) {
         }
     }
     ends.sort_unstable();
+    let mut is_late = false;
     for end in ends {
         world.now = end + 1;
         let (shown, log) = (world.view(&[0, 1, 2, 3, 4]).lines, &world.log);
@@ -528,7 +544,18 @@ fn split_against_redis(seed: u64, any: bool) {
             shown.is_superset(expected),
             "an add is lost: seed {seed} shows {shown:?} for {expected:?}: {log:?}"
         );
+        is_late |= shown != *expected;
     }
+    assert!(
+        !(is_exact && is_late),
+        "a line has outlived its cart: seed {seed} {:?}",
+        world.log
+    );
+}
+
+#[test]
+fn a_cart_that_only_the_small_side_edits_expires_as_on_one_redis() {
+    (0..SEEDS).for_each(|seed| split_with(seed, false, true, true));
 }
 
 #[test]
@@ -541,7 +568,91 @@ fn links_that_change_with_each_request_lose_no_add_that_one_redis_keeps() {
     (0..SEEDS).for_each(|seed| split_against_redis(seed, true));
 }
 
+/// What one side has done since the cut: the values that it has made and ended, after each request.
+type Course = Vec<(Lines, Lines)>;
+
+/// Both sides add, set, remove and check out. The deadline must hold just if the cart is empty in no order of their requests.
+fn edits_on_both_sides(seed: u64, most_requests: u8) {
+    let (mut world, random) = (World::of(seed), &mut Rng::with_seed(seed));
+    let sides: [&[usize]; 2] = [&[0, 1], &[2, 3, 4]];
+    let old = Lines::from_iter((0..random.u8(1..4)).map(|_| {
+        let line = world.add([0, 1]);
+        world.spread(ALL);
+        line
+    }));
+    world.renew_on(ALL);
+    let mut courses: [Course; 2] = [0, 1].map(|_| vec![(old.clone(), Lines::new())]);
+    // For each value, its line and its dot.
+    let mut values = Vec::from_iter(old.iter().map(|it| (*it, *it, world.dot_of(0, *it))));
+    for _ in 0..random.u8(2..most_requests) {
+        let side = usize::from(random.bool());
+        let nodes = two_of(sides[side], random);
+        let (mut made, mut ended) = courses[side].last().unwrap().clone();
+        let read = world.read(nodes);
+        let line = random.choice(&read.lines).copied();
+        let mut new = None;
+        let gone = match (random.u8(..7), line) {
+            (0..3, _) | (_, None) => {
+                new = Some(world.add(nodes));
+                Lines::new()
+            }
+            (3, Some(line)) => {
+                world.begin(format_args!("set {nodes:?} {line}"));
+                let set = Change::assigning_number(line.to_string().as_bytes().into(), 5);
+                world.write(nodes, Some(&read.context), vec![set]);
+                new = Some(line);
+                [line].into()
+            }
+            (_, Some(line)) => world.take_out(nodes, &read, [line].into(), false),
+        };
+        let was_read = |it: &&(u64, u64, Span)| gone.contains(&it.1) && read.shown.has_seen(it.2);
+        ended.extend(values.iter().filter(was_read).map(|it| it.0));
+        if let Some(line) = new {
+            made.insert(world.now);
+            values.push((world.now, line, world.dot_of(nodes[0], line)));
+        }
+        courses[side].push((made, ended));
+        world.amend(random);
+        let row = world.merged(sides[side]);
+        sides[side]
+            .iter()
+            .for_each(|it| world.rows[*it] = row.clone());
+    }
+    let [ours, theirs] = &courses;
+    let may_have_been_empty =
+        (ours.iter()).any(|a| (theirs.iter()).any(|b| (&a.0 | &b.0).is_subset(&(&a.1 | &b.1))));
+    let kept = world.view(ALL).lines;
+    world.now = 2000 * STEP;
+    let (shown, log) = (world.view(ALL).lines, &world.log);
+    if may_have_been_empty {
+        assert_eq!(shown, kept, "an add is lost: seed {seed} {log:?}");
+    } else if most_requests <= 18 {
+        assert!(
+            shown.is_empty(),
+            "a line has outlived its cart: seed {seed} {log:?}"
+        );
+    }
+}
+
+#[test]
+fn a_cart_that_both_sides_edit_keeps_its_deadline_unless_it_may_have_been_empty() {
+    for first in [0, FIRST_WITH_CHECKOUTS] {
+        (first..first + SEEDS).for_each(|seed| edits_on_both_sides(seed, 18));
+    }
+}
+
+#[test]
+fn more_edits_than_a_cart_remembers_lose_no_add() {
+    (0..SEEDS / 4).for_each(|seed| edits_on_both_sides(seed, 120));
+}
+
 impl World {
+    /// That of the latest value in a line.
+    fn dot_of(&self, node: usize, line: u64) -> Span {
+        let line = self.rows[node].only_fields([line.to_string().as_bytes()].into_iter());
+        lines(&line).max_by_key(|it| it.1.made).unwrap().0
+    }
+
     /// Gives a deadline that is far off, and has the other nodes of the `side` hear of it.
     fn renew_on(&mut self, side: &[usize]) {
         let nodes = [side[0], side[1]];

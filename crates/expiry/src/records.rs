@@ -165,7 +165,7 @@ pub(super) struct Lifetime {
     pub until: Deadline,
     /// The dots that its writer was shown, or made. They were in the cart before the deadline whatever any clock says.
     pub covered: Row,
-    /// The dots that its writer knew to be hidden already, and the [signs](super::signs) that are no news to it.
+    /// The dots that its writer knew to be hidden already, and the [signs](super::signs) and traces that are no news to it.
     pub hidden: Row,
     /// When it was given, if two clocks agreed on that.
     pub given: Option<Timestamp>,

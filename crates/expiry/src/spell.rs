@@ -63,7 +63,7 @@ pub(super) fn spells_of(row: &Row) -> Vec<Spell> {
             // No cart has this birth. With none it would be blank, and never pass.
             lifetime.births = vec![Timestamp(u64::MAX)];
         } else if !lifetime.is_blank() {
-            if !lifetime.is_orphan(row, last_end) {
+            if !lifetime.is_orphan(dots, row, last_end) {
                 holds = true;
                 spell.born_before = spell.born_before.max(lifetime.born_before);
                 lifetime.births.iter().for_each(|born| spell.give_to(*born));

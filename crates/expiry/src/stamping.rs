@@ -15,6 +15,7 @@ use super::records::{
     DATING, DEADLINE, LAPSE, Lifetime, Record, is_expiry_field, is_involved, later,
 };
 use super::signs::settled;
+use super::steps::{Step, listed_traces};
 use super::timeline::{Timeline, union};
 
 /// The birth of the carts that were stored before there were stamps.
@@ -95,7 +96,7 @@ pub fn stamped(delta: Row, stamp: Stamp, is_own: impl Fn(Span) -> bool) -> Row {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Renewal {
     pub(super) lifetime: Lifetime,
-    /// All of the copy's deadlines, as dead.
+    /// All of the copy's deadlines and steps, as dead.
     replaced: Row,
     /// Those of them that were live, and when the last would have passed.
     pub(super) running: Row,
@@ -139,7 +140,8 @@ impl Renewal {
             }
         }
         let deadlines = copy.only_fields([DEADLINE].into_iter());
-        (has_a_line && !copy.has_line(DATING) && !copy.has_line(LAPSE)).then(|| Self {
+        let has_datings = (copy.assignments(DATING)).any(|it| !it.0.lane.holds_traces());
+        (has_a_line && !has_datings && !copy.has_line(LAPSE)).then(|| Self {
             lifetime: Lifetime {
                 since,
                 covered: Row::killing(youngest),
@@ -149,10 +151,15 @@ impl Renewal {
                 hidden: settled,
                 ..Lifetime::until(Deadline::At(end.max(old_end.unwrap_or(end))))
             },
-            replaced: deadlines.seen().without(&deadlines.dead()),
+            replaced: (deadlines.seen().without(&deadlines.dead())).merge(&Step::dots_in(copy)),
             running: Row::killing(running.iter().map(|(dots, _)| *dots)),
             old_end,
         })
+    }
+
+    /// Lets steps uphold it. Every write that its home's `copy` lacks must have a trace, if it ends a line.
+    pub fn list_traces(&mut self, copy: &Row) {
+        self.lifetime.hidden = self.lifetime.hidden.merge(&listed_traces(copy));
     }
 
     /// Whether a delta's renewals must wait for a second owner, since its home's `copy` may lack a shorter deadline that has passed.
@@ -185,6 +192,7 @@ impl Renewal {
 
     /// To be merged into the delta.
     pub fn ending(&self) -> Row {
-        self.replaced.superseded_in(DEADLINE)
+        let steps = Row::killing(self.replaced.spans().filter(|it| it.lane.holds_traces()));
+        (self.replaced.without(&steps).superseded_in(DEADLINE)).merge(&steps)
     }
 }

@@ -27,6 +27,7 @@ use super::records::{
 use super::signs;
 use super::spell::{Spell, State, spells_of};
 use super::stamping::{birth_to_join, latest_birth, lines};
+use super::steps::Step;
 use super::{Clocks, Deadline, Moment};
 
 /// While nothing can be destroyed, a cart may expire again and again. It keeps the records of this many spells, and the
@@ -277,6 +278,11 @@ impl<'a> Timeline<'a> {
         self.spells.iter().any(|spell| spell.names(dots))
     }
 
+    /// Those that show, as dead.
+    pub(super) fn dots_of_lines(&self) -> Row {
+        signs::dots_of_lines(self.left())
+    }
+
     pub(super) fn has_line(&self, is_wanted: impl Fn((Span, Stamp)) -> bool) -> bool {
         lines(self.left()).any(is_wanted)
     }
@@ -468,7 +474,8 @@ impl<'a> Timeline<'a> {
             self.with_moves.unwrap_or(&self.row),
             horizon,
         ));
-        let dead = dead.merge(&self.row.dead()).without(&over);
+        let traces = self.row.dead().without(&self.row.dead_but_for_traces());
+        let dead = dead.merge(&self.row.dead()).without(&over).without(&traces);
         let delta = dead.merge(&over.superseded_in(DESTROYED));
         (!self.row.covers(&delta)).then_some(delta)
     }
@@ -494,7 +501,7 @@ impl<'a> Timeline<'a> {
         (!deadlines.is_empty()).then_some(Dating { deadlines, time })
     }
 
-    /// The dots of the datings and addenda that are about none of these deadlines.
+    /// The dots of the datings, addenda and steps that are about none of these deadlines.
     fn datings_apart_from(&self, deadlines: &Row) -> Vec<Span> {
         let datings = Dating::all_in(&self.row).map(|(dots, it)| (dots, it.deadlines));
         let addenda = Addendum::all_in(&self.row)
@@ -502,7 +509,11 @@ impl<'a> Timeline<'a> {
         let apart = datings
             .chain(addenda)
             .filter(|(_, about)| common(about, deadlines).is_empty());
-        apart.map(|(dots, _)| dots).collect()
+        let mut apart = Vec::from_iter(apart.map(|(dots, _)| dots));
+        if deadlines.is_empty() {
+            apart.extend(Step::dots_in(&self.row).spans());
+        }
+        apart
     }
 }
 

@@ -11,6 +11,7 @@ use super::records::{
 };
 use super::signs::settled;
 use super::stamping::{birth_to_join, lines};
+use super::steps::listed_traces;
 use super::timeline::just_after;
 use super::{Clocks, Deadline};
 
@@ -39,7 +40,7 @@ pub struct Moment {
     pub(super) rebirth: Timestamp,
     /// One of the deadlines that a new one replaces, if the cart seems empty and they are all blank.
     pub(super) blank: Option<Dot>,
-    /// The signs that are no news to a deadline.
+    /// The signs and traces that are no news to a deadline.
     pub(super) settled: Option<Box<Row>>,
     /// The read was degraded, so a key that it has never seen may well exist.
     pub may_lack_the_cart: bool,
@@ -71,6 +72,12 @@ impl Moment {
             let lacked = flags.without(&settled(&copy.hiding_moves()));
             *signs = signs.without(&lacked);
         }
+    }
+
+    /// Lets steps uphold a deadline. Every write that the `row` which was read lacks must have a trace, if it ends a line.
+    pub fn list_traces(&mut self, row: &Row) {
+        let signs = self.settled.get_or_insert_default();
+        **signs = signs.merge(&listed_traces(row));
     }
 
     /// Has a deadline count the lines of a saved write among those that the read showed.

@@ -179,6 +179,8 @@ impl Node {
 
             self.gossip.beat(local);
             self.backfills.beat(local.now);
+            local.settings.level_rose =
+                (local.settings.level_rose).filter(|rose| local.clearance(&[]).horizon <= *rose);
             let awaits_volumes = local.awaits_volumes();
             local.store.age_receipts(local.now, || {
                 let is_missed = |it: &NodeId| {
@@ -461,7 +463,12 @@ impl Node {
 
     /// The driver calls this once the disk has the level's label, and before it hands over any message of that level.
     pub fn raise_level(&mut self, level: crate::Level) {
-        self.local.settings.level = level.max(self.local.settings.level);
+        let local = &mut self.local;
+        if level > local.settings.level {
+            local.settings.level = level;
+            local.settings.level_rose =
+                (local.view.founded && !local.is_founding).then(|| local.time().time);
+        }
     }
 
     /// How much of its time the node has lately had nothing to do, from 0 to 1. Background work leaves clients some of that.

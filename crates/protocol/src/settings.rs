@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use cartwheel_causal::Timestamp;
 pub use cartwheel_ring::quorums;
 use cartwheel_ring::{Awaits, Layout, Member};
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,8 @@ pub struct Settings {
     pub authority: Authority,
     /// The one in force. It [rises](crate::Node::raise_level) when an upgrade is finished.
     pub level: Level,
+    /// When it rose, until every member is known to have followed, and to have handed over what it had saved before.
+    pub level_rose: Option<Timestamp>,
     /// The default quorums, each in `1..=N`. Once the data centers change, they follow from the member list.
     pub r: usize,
     pub w: usize,
@@ -73,6 +76,11 @@ impl Settings {
         self.ceiling() / cartwheel_causal::LINE_BYTES
     }
 
+    /// Whether every write that ends a line and may yet turn up has a trace.
+    pub(crate) fn are_removals_traced(&self) -> bool {
+        self.level >= Level::V13 && self.level_rose.is_none()
+    }
+
     pub fn new(me: Member, layout: Layout) -> Self {
         let (r, w) = quorums(layout.replicas(), None, None);
         Self {
@@ -81,6 +89,7 @@ impl Settings {
             cluster_id: String::new(),
             authority: Authority::default(),
             level: Level::NEWEST,
+            level_rose: None,
             r,
             w,
             reads: Reads::default(),

@@ -33,7 +33,7 @@ mod witnesses;
 
 pub(crate) use cartwheel_expiry::records::{REPORTED_FIELDS, is_involved, shown_expiries};
 pub(crate) use cartwheel_expiry::{
-    Belief, Renewal, Review, cleared, complete, conversion, delta, dots_of_lines, doubts,
+    Belief, Renewal, Review, Tracing, cleared, complete, conversion, delta, dots_of_lines, doubts,
     ends_first, flags, is_of_two_carts, outline, prepare, stamp_at_home, stamp_of_attempt, stamped,
     with_followers, with_signs,
 };

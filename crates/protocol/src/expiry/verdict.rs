@@ -29,6 +29,8 @@ pub(crate) struct Findings<'a> {
     pub horizon: Timestamp,
     /// The change feed may have a reader.
     pub is_followed: bool,
+    /// Every write that ends a line and is missing here has a trace.
+    pub is_traced: bool,
 }
 
 /// What the coordinator is to do.
@@ -88,6 +90,9 @@ pub(crate) fn judge(findings: &Findings) -> Verdict {
         (moment.agreed_before, moment.may_lack_the_cart) = (agreed_before, findings.is_degraded);
         moment.misses_an_owner = findings.misses_an_owner;
         moment.settle_by(findings.copies);
+        if findings.is_traced {
+            moment.list_traces(row);
+        }
         moment
     };
     let show = || Verdict::Show(timeline.shown(), moment());

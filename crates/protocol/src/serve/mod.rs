@@ -192,7 +192,10 @@ impl Serve {
     fn take_step(&mut self, turn: &mut Turn, asker @ (entry, tag): (NodeId, Tag), step: Step) {
         match step {
             Step::Number(ask) => self.numbering.ask(turn, entry, tag, ask),
-            Step::Save(save) => self.batches.add(turn, &mut self.saving, asker, save),
+            Step::Save(save) => {
+                self.batches
+                    .add(turn, &mut self.saving, &mut self.numbering, asker, save)
+            }
         }
     }
 
@@ -205,6 +208,9 @@ impl Serve {
         self.saving.advance(turn, is_reviewing);
         while let Some((entry, tag, outcome)) = self.saving.take_finished() {
             self.numbering.close(turn, entry, tag, outcome);
+        }
+        while let Some(key) = self.saving.take_traced() {
+            self.numbering.note_traced(key);
         }
     }
 
@@ -220,7 +226,8 @@ impl Serve {
                 self.take_step(turn, asker, step);
             }
         }
-        self.batches.end_turn(turn, &mut self.saving);
+        self.batches
+            .end_turn(turn, &mut self.saving, &mut self.numbering);
         self.handing.end_turn(turn, &mut self.saving);
         self.numbering.end_turn(turn);
         self.orphans.advance(turn, false);

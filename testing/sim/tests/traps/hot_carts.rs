@@ -43,7 +43,9 @@ fn setting_again_and_again_leaves_one_superseded_run_behind_one_live() {
         cluster.save(a, &key, set(seen, "mug", 2));
     }
     cluster.finish();
-    assert_eq!(cluster.stored(a, &key).run_count(), 2);
+    let row = cluster.stored(a, &key);
+    let traces = row.traces_of_removals();
+    assert_eq!([row.without(&traces).run_count(), row.run_count()], [2, 3]);
 }
 
 #[test]

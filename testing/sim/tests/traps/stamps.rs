@@ -691,22 +691,16 @@ fn a_request_that_empties_a_cart_and_fills_it_takes_no_deadline_that_is_out_of_s
     cluster.finish();
 }
 
-mod known_issues {
-    use super::*;
-
-    /// Both writes have the context of one read, which showed the mug and its deadline.
-    #[test]
-    #[should_panic = "the pen has outlived its cart"]
-    fn removing_the_only_line_of_a_context_on_the_small_side_leaves_the_deadline_over_a_later_line()
-    {
-        let key = cart("k");
-        let (mut cluster, large, small) = mug_and_a_cut(&key);
-        cluster.run_for(seconds(4));
-        let read = cluster.read(small, &key);
-        cluster.save(small, &key, set(read, "pen", 5));
-        cluster.save(small, &key, remove(read, "mug"));
-        heal(&mut cluster);
-        let shown = cluster.shows(large, &key);
-        assert_eq!(shown, "nothing", "the pen has outlived its cart");
-    }
+/// Both writes have the context of one read, which showed the mug and its deadline.
+#[test]
+fn removing_the_only_line_of_a_context_on_the_small_side_leaves_the_deadline_over_a_later_line() {
+    let key = cart("k");
+    let (mut cluster, large, small) = mug_and_a_cut(&key);
+    cluster.run_for(seconds(4));
+    let read = cluster.read(small, &key);
+    cluster.save(small, &key, set(read, "pen", 5));
+    cluster.save(small, &key, remove(read, "mug"));
+    heal(&mut cluster);
+    let shown = cluster.shows(large, &key);
+    assert_eq!(shown, "nothing", "the pen has outlived its cart");
 }

@@ -9,8 +9,8 @@ use cartwheel_causal::{Field, Row};
 use cartwheel_ring::{Key, Space};
 use smallvec::SmallVec;
 
-use super::Saving;
 use super::offers::Asker;
+use super::{Numbering, Saving};
 use crate::message::Id;
 use crate::serve::{Peers, Reply, Save, Tag, Turn};
 use crate::{Map, tally};
@@ -38,12 +38,19 @@ struct Parts {
 }
 
 impl Batches {
-    pub fn add(&mut self, turn: &mut Turn, saving: &mut Saving, asker: Asker, save: Box<Save>) {
+    pub fn add(
+        &mut self,
+        turn: &mut Turn,
+        saving: &mut Saving,
+        numbering: &mut Numbering,
+        asker: Asker,
+        save: Box<Save>,
+    ) {
         let parcel = &save.delta.parcel;
         let is_ordinary = parcel.key.space() == Space::Cart && Peers::is_small(parcel.bytes());
         match is_ordinary && self.batch_of.len() + self.arrived.len() < MAX_BATCHED {
             true => self.arrived.push((asker, save)),
-            false => saving.begin(turn, asker.0, asker.1, save),
+            false => saving.begin(turn, numbering, asker.0, asker.1, save),
         }
     }
 
@@ -52,7 +59,7 @@ impl Batches {
         self.arrived.is_empty()
     }
 
-    pub fn end_turn(&mut self, turn: &mut Turn, saving: &mut Saving) {
+    pub fn end_turn(&mut self, turn: &mut Turn, saving: &mut Saving, numbering: &mut Numbering) {
         let mut arrived = std::mem::take(&mut self.arrived);
         arrived.sort_by(|(_, a), (_, b)| destination(a).cmp(&destination(b)));
         let mut arrived = arrived.into_iter().peekable();
@@ -70,11 +77,11 @@ impl Batches {
                         askers.push(asker);
                         join(&mut save, *other);
                     }
-                    None => saving.begin(turn, asker.0, asker.1, other),
+                    None => saving.begin(turn, numbering, asker.0, asker.1, other),
                 }
             }
             if askers.is_empty() {
-                saving.begin(turn, asker.0, asker.1, save);
+                saving.begin(turn, numbering, asker.0, asker.1, save);
                 continue;
             }
             turn.counters.shared_writes += askers.len() as u64;
@@ -95,7 +102,7 @@ impl Batches {
             }
             save.delta.parcel.row = Row::merge_all(&mut rows).encode().into();
             self.waiting.insert(tag, askers);
-            saving.begin(turn, turn.me, tag, save);
+            saving.begin(turn, numbering, turn.me, tag, save);
             if let Some(parts) = self.parts.get(&tag) {
                 saving.note_parts(turn, tag.id, &parts.deltas);
             }

@@ -122,7 +122,10 @@ pub(super) fn grant(
     let receipts = issuer.issue_receipts(key, &row, keyed as u64);
     let mut receipts = receipts.into_iter().flat_map(|span| span.dots());
 
-    let (mut dots, dead) = (dots.into_iter(), LazyCell::new(|| row.dead()));
+    let (mut dots, dead) = (
+        dots.into_iter(),
+        LazyCell::new(|| row.dead_but_for_traces()),
+    );
     let writes = group.iter().map(|it| it.number.writes.len()).sum();
     let is_hot = offers.is_hot(&group[0].number.key, writes, turn.peers);
     let offer = |(applicant, sources, (growth, stamps)): (&Applicant, SmallVec<[Source; 1]>, _)| {

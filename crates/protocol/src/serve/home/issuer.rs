@@ -13,7 +13,7 @@ mod model;
 
 use std::borrow::Cow;
 
-use cartwheel_causal::{Actor, Need, Row, Span};
+use cartwheel_causal::{Actor, Need, Row, Span, Trace};
 use cartwheel_ring::{Key, Partition};
 use smallvec::SmallVec;
 
@@ -38,6 +38,15 @@ struct InUse {
     actor: Actor,
     /// Some of its dots are recorded only in rows.
     relies_on_rows: bool,
+}
+
+impl InUse {
+    fn draw(rng: &mut fastrand::Rng) -> Self {
+        Self {
+            actor: Actor::from_random(rng.u64(..)),
+            relies_on_rows: false,
+        }
+    }
 }
 
 impl Issuer {
@@ -65,10 +74,7 @@ impl Issuer {
             true => Cow::Borrowed(row),
             false => Cow::Owned(row.merge(outstanding)),
         };
-        let mut fresh = || InUse {
-            actor: Actor::from_random(rng.u64(..)),
-            relies_on_rows: false,
-        };
+        let mut fresh = || InUse::draw(rng);
         let in_use = self.actors.entry(partition).or_insert_with(&mut fresh);
         let new_spans = loop {
             match known.next_dots(in_use.actor, &sorted) {
@@ -101,6 +107,28 @@ impl Issuer {
         let span = next(row).max(next(outstanding));
         *outstanding = std::mem::take(outstanding).with_receipts([span].into_iter().collect());
         Some(span)
+    }
+
+    /// The dots of a removal's trace.
+    pub fn issue_trace(
+        &mut self,
+        partition: Partition,
+        key: &Key,
+        row: &Row,
+        rng: &mut fastrand::Rng,
+    ) -> Trace {
+        let actor = (self.actors.entry(partition))
+            .or_insert_with(|| InUse::draw(rng))
+            .actor;
+        let (_, outstanding) =
+            (self.outstanding.entry(key.clone())).or_insert((partition, Row::default()));
+        let trace = row.next_trace(actor).max(outstanding.next_trace(actor));
+        *outstanding = outstanding.merge(&Row::killing([trace.ending(row, true)]));
+        trace
+    }
+
+    pub fn has_an_actor(&self, partition: Partition) -> bool {
+        self.actors.contains_key(&partition)
     }
 
     pub fn has_outstanding(&self, key: &Key) -> bool {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use cartwheel_causal::Row;
+use cartwheel_causal::{Row, Trace};
 use cartwheel_channel::Fate;
 use cartwheel_disk::Urgency;
 use cartwheel_ring::{Key, NodeId, Partition};
@@ -40,6 +40,8 @@ pub(in crate::serve) struct Numbering {
     /// When the node last woke from a pause, and how long that was.
     woke: Option<(Time, Duration)>,
     witnesses: Witnesses,
+    /// For the traces in a partition that has no actor yet, and for those of rows that cannot be read.
+    tracers: [Issuer; 2],
     offers: Offers,
     wake: Wake,
 }
@@ -65,6 +67,30 @@ impl Numbering {
             let hold = Hold::new(Urgency::Client);
             Ask { number, hold }
         });
+    }
+
+    /// The dots of a removal's trace. They need no witness, since one that is issued twice takes no line's place.
+    pub fn issue_trace(&mut self, turn: &mut Turn, key: &Key, copy: Option<&Row>) -> Trace {
+        let (partition, [spare, blind]) = (turn.partition_of(key), &mut self.tracers);
+        let mut issuers = self.witnesses.series.iter_mut().map(|it| &mut it.issuer);
+        let issuer = match copy {
+            Some(_) => issuers
+                .rfind(|it| it.has_an_actor(partition))
+                .unwrap_or(spare),
+            None => blind,
+        };
+        turn.counters.actors_retired += issuer.make_room();
+        issuer.issue_trace(
+            partition,
+            key,
+            copy.unwrap_or(&Row::default()),
+            turn.entropy,
+        )
+    }
+
+    /// A write that took a trace has ended.
+    pub fn note_traced(&mut self, key: Key) {
+        self.closed.push(key);
     }
 
     /// The entry needs nothing more for this request.
@@ -266,6 +292,7 @@ impl Numbering {
         for key in self.closed.drain(..) {
             if turn.partitions.of(turn.partition_of(&key)).is_owner {
                 let issuers = self.witnesses.series.iter_mut().map(|it| &mut it.issuer);
+                let issuers = issuers.chain(&mut self.tracers[..1]);
                 for issuer in issuers.filter(|it| it.has_outstanding(&key)) {
                     if let Ok(row) = turn.store.row(&key) {
                         issuer.forget_shown(&key, &row);
@@ -290,13 +317,14 @@ impl Numbering {
     /// Gives up every actor, since a lost past may have used its next dots.
     pub fn forget_actors(&mut self) {
         self.witnesses.series.clear();
+        self.tracers = Default::default();
     }
 
     /// Returns how many actors that cost.
     pub fn note_release(&mut self, partition: Partition) -> u64 {
-        let series = self.witnesses.series.iter_mut();
-        series
-            .map(|it| u64::from(it.issuer.note_release(partition)))
+        let issuers = self.witnesses.series.iter_mut().map(|it| &mut it.issuer);
+        (issuers.chain(&mut self.tracers[..1]))
+            .map(|it| u64::from(it.note_release(partition)))
             .sum()
     }
 

@@ -1,15 +1,17 @@
 //! Saving deltas for entries: sending each to its [copies](super::copies), and saying when it is saved.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cartwheel_causal::Row;
-use cartwheel_ring::{Key, NodeId, Partition};
+use cartwheel_ring::{Key, NodeId, Partition, Space};
 
+use super::Numbering;
 use super::copies::{Copies, Saved};
 use super::lessees::{Lessees, Tardy};
 use super::seconding::{self, Unseconded};
 use super::sequels::Sequels;
-use crate::expiry::{self, Belief};
+use crate::expiry::{self, Belief, Tracing};
 use crate::message::Id;
 use crate::readiness::Readiness;
 use crate::report::{ReportWanted, report};
@@ -22,7 +24,7 @@ use crate::serve::{
 use crate::store::Parcel;
 use crate::timing::serve::{PROBE_PAUSE, STAND_INS_PATIENCE};
 use crate::timing::write::MICROS_PER_BYTE;
-use crate::{Map, Reads, Time, tally};
+use crate::{Level, Map, Reads, Time, tally};
 
 /// Further entries are told to go elsewhere.
 const MAX_WRITES: usize = 1 << 17;
@@ -47,6 +49,8 @@ struct Shared {
     unseconded: Unseconded,
     /// The requests that have just been answered, for their offers to be closed.
     finished: Vec<(NodeId, Tag, Outcome)>,
+    /// The keys of those that took a trace, and have just ended.
+    traced: Vec<Key>,
 }
 
 struct Write {
@@ -76,10 +80,19 @@ struct Write {
     findings: Findings,
     is_doubted: bool,
     belief: Belief,
+    /// If it ends lines, with the home's copy from before it.
+    traced: Option<Box<(Tracing, Option<Arc<Row>>)>>,
 }
 
 impl Saving {
-    pub fn begin(&mut self, turn: &mut Turn, entry: NodeId, tag: Tag, save: Box<Save>) {
+    pub fn begin(
+        &mut self,
+        turn: &mut Turn,
+        numbering: &mut Numbering,
+        entry: NodeId,
+        tag: Tag,
+        save: Box<Save>,
+    ) {
         let Save {
             mut delta,
             w,
@@ -94,7 +107,7 @@ impl Saving {
         }
         let has_room =
             entry == turn.me || (self.writes.len() < MAX_WRITES && self.bytes < MAX_BYTES);
-        let Some(row) = delta
+        let Some(mut row) = delta
             .parcel
             .open()
             .filter(|_| has_room && w.under(turn.view.datacenters()) > 0)
@@ -152,6 +165,19 @@ impl Saving {
             copy.iter().for_each(|it| new_units = new_units.without(it));
         }
         let belief = (copy.as_ref()).map_or(Belief::default(), |it| Belief::of(it, &row));
+        let mut traced = None;
+        if turn.settings.level >= Level::V13 && key.space() == Space::Cart {
+            let (now, before) = (turn.time().time, copy.as_ref().ok().cloned());
+            let issue = || numbering.issue_trace(turn, key, before.as_deref());
+            let none = &Row::default();
+            if let Some((tracing, added)) =
+                Tracing::of(before.as_deref().unwrap_or(none), &row, || now, issue)
+            {
+                row = row.merge(&added);
+                delta.parcel.row = row.encode().into();
+                traced = Some(Box::new((tracing, before)));
+            }
+        }
         if let Ok(copy) = &copy
             && expiry::doubts(copy, &row, belief.at_home(), || turn.time().time)
         {
@@ -182,6 +208,7 @@ impl Saving {
             new_units,
             reporters: Default::default(),
             belief,
+            traced,
             is_doubted: findings.outlines.is_some(),
             findings,
             delta,
@@ -296,6 +323,9 @@ impl Saving {
         let write = self.writes.remove(&id).expect("the caller has found it");
         self.bytes -= write.bytes;
         let key = &write.delta.parcel.key;
+        if write.traced.is_some() {
+            self.shared.traced.push(key.clone());
+        }
         if write.delta.checks.needs_a_second {
             self.shared.unseconded.remove(key);
         }
@@ -307,6 +337,10 @@ impl Saving {
         for target in &write.copies.targets {
             turn.peers.stop_waiting(target.node, write.waiter);
         }
+    }
+
+    pub fn take_traced(&mut self) -> Option<Key> {
+        self.shared.traced.pop()
     }
 
     pub fn take_finished(&mut self) -> Option<(NodeId, Tag, Outcome)> {
@@ -586,6 +620,17 @@ impl Write {
             && let Ok(copy) = turn.store.row(&self.delta.parcel.key)
         {
             outlines.at_home = expiry::outline(&copy);
+        }
+        if let Some((outlines, traced)) = self.findings.outlines.as_mut().zip(self.traced.as_ref())
+        {
+            let (tracing, own) = &**traced;
+            let before = (own.iter()).fold(outlines.before.clone(), |all, it| {
+                all.merge(&expiry::outline(it))
+            });
+            let sent = self.delta.parcel.open().unwrap_or_default();
+            if let Some(amendment) = tracing.amendment(&before, &sent, turn.time().time) {
+                outlines.at_home = outlines.at_home.merge(&amendment);
+            }
         }
         let owners = &self.copies.targets[..self.copies.owners.len()];
         let voters = smallvec::SmallVec::<[_; 3]>::from_iter(self.copies.voters(turn.me));

@@ -19,6 +19,7 @@ pub(super) struct Stamper<'a> {
     may_lack_the_cart: bool,
     /// A read would ask a node that the write will not reach.
     may_miss_a_write: bool,
+    are_removals_traced: bool,
     /// That of a write which ends nothing first.
     usual: OnceCell<Stamp>,
 }
@@ -42,6 +43,7 @@ impl<'a> Stamper<'a> {
             may_miss_a_write: turn.settings.w <= owners.len() / 2
                 || !turn.peers.knows_holders(partition)
                 || (holders.iter()).any(|it| turn.peers.link(it.node) != Standing::Silent),
+            are_removals_traced: turn.settings.are_removals_traced(),
             usual: OnceCell::new(),
         }
     }
@@ -97,6 +99,10 @@ impl<'a> Stamper<'a> {
             return None;
         }
         let makes_a_line = write.needs.iter().any(|it| makes_a_key(&it.field));
-        Renewal::of(self.copy, stamp, lifetime, makes_a_line)
+        let mut renewal = Renewal::of(self.copy, stamp, lifetime, makes_a_line)?;
+        if self.are_removals_traced {
+            renewal.list_traces(self.copy);
+        }
+        Some(renewal)
     }
 }

@@ -385,6 +385,7 @@ impl Reading {
             clocks: found.moment.clocks,
             horizon: self.horizon().unwrap_or_default(),
             is_followed: turn.store.feed.wants(false),
+            is_traced: turn.settings.are_removals_traced(),
         })
     }
 

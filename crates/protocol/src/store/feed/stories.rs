@@ -74,6 +74,7 @@ pub fn ending(owner: &mut Owner, copies: &[Row], now: u64, evidence: Evidence) -
         agreed_before: timestamp,
         horizon: timestamp,
         is_followed: true,
+        is_traced: true,
     }) else {
         return None;
     };
