@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cartwheel_ring::{Layout, Member, Members, NodeId, Partition, Phase, Ring};
+use cartwheel_ring::{Change, Layout, Member, Members, NodeId, Partition, Phase, Ring};
 use serde::{Deserialize, Serialize};
 
 use super::Cursor;
@@ -34,10 +34,19 @@ impl Tally {
     }
 }
 
+/// No data center has this name. Tallies that lack it are from release 0.3.0, which counted a change of data centers as a removal.
+const MEMBERS_ONLY: &str = "";
+
 pub(super) fn tallies(members: &Members) -> BTreeMap<String, Tally> {
+    let mut tallies = tallies_among(members, |it| !Change::is_named_by(it));
+    tallies.insert(MEMBERS_ONLY.into(), Tally::default());
+    tallies
+}
+
+fn tallies_among(members: &Members, counts: impl Fn(&Member) -> bool) -> BTreeMap<String, Tally> {
     let mut tallies = BTreeMap::<&str, Tally>::new();
     // The record of a replaced disk stands for no member. Its successor's list has a gap.
-    for (_, member) in members.all().filter(|(_, it)| !it.name.contains('~')) {
+    for (_, member) in (members.all()).filter(|(_, it)| !it.name.contains('~') && counts(it)) {
         let tally = tallies.entry(&member.dc).or_default();
         tally.all = tally.all.saturating_add(member.incarnation.generation);
         if member.phase.is_gone() {
@@ -123,7 +132,11 @@ impl Losses {
             let count = self.lost_lists(&dc, tally, members);
             (dc, count)
         };
-        tallies(members).into_iter().map(count).collect()
+        let now = match self.cursor.tallies.contains_key(MEMBERS_ONLY) {
+            true => tallies(members),
+            false => tallies_among(members, |_| true),
+        };
+        now.into_iter().map(count).collect()
     }
 
     fn can_read(&self, member: NodeId) -> bool {
@@ -154,7 +167,7 @@ impl Losses {
 
 #[cfg(test)]
 mod tests {
-    use cartwheel_ring::ClusterHasher;
+    use cartwheel_ring::{ClusterHasher, Step, Verb};
 
     use super::*;
     use crate::feed::cursor::{Position, Progress, Shard, Standing};
@@ -218,6 +231,34 @@ mod tests {
         );
         assert!(is_told(&[east, central, west], &[stand_in]));
         assert!(!is_told(&[central], &[east]) && !is_told(&[central, west], &[stand_in]));
+    }
+
+    #[test]
+    fn a_change_of_data_centers_is_no_lost_list_and_hides_none_from_an_old_cursor() {
+        let (layout, before, ring, [east, central, west, stand_in, ..]) = cluster();
+        let mut changed = before.clone();
+        let change = Change {
+            number: 1,
+            verb: Verb::Retire,
+            dc: before.get(stand_in).unwrap().dc.clone(),
+            step: Step::Second,
+            nodes: 0,
+        };
+        changed.merge(change.record(None).into());
+        let mut removed = changed.clone();
+        let dead = Member {
+            phase: Phase::Removed,
+            ..Member::new("dead", &change.dc)
+        };
+        removed.merge(dead.into());
+        let is_told = |known, members: &Members| {
+            let mut losses = losses(&[east, central, west], &[], &[]);
+            losses.cursor.tallies = known;
+            losses.cost_a_change(&layout, members, &ring)
+        };
+        assert!(!is_told(tallies(&before), &changed) && is_told(tallies(&before), &removed));
+        let old = || tallies_among(&changed, |_| true);
+        assert!(!is_told(old(), &changed) && is_told(old(), &removed));
     }
 
     #[test]
