@@ -65,17 +65,15 @@ impl WallWatch {
         }
     }
 
-    /// Gives the node the latest reading of the wall clock.
-    pub fn tell(&self, node: &mut Node) {
-        node.set_wall_clock(self.last.machine, self.last.wall);
-    }
-
-    /// Adds any jump since the last call to [`now`], and returns it.
-    pub fn take_step(&mut self) -> Option<Duration> {
+    /// Reads both clocks, and tells the node. Adds any jump since the last call to [`now`], and returns it.
+    pub fn follow(&mut self, node: &mut Node) -> Option<Duration> {
         let reading = Reading::now();
+        // Told of a jump only once that is counted, the node would see just a pause, and go on taking its wall clock for checked.
+        node.set_wall_clock(reading.machine, reading.wall);
         let step = reading.step_since(std::mem::replace(&mut self.last, reading))?;
         UNCOUNTED.fetch_add(step.as_micros() as u64, Relaxed);
         self.last.machine += step;
+        node.set_wall_clock(self.last.machine, self.last.wall);
         Some(step)
     }
 }

@@ -156,18 +156,21 @@ impl Cluster {
         self.node(name).process()?.limit_file_size(Some(0))
     }
 
-    /// Allows [`Self::hang_reads`], [`Self::fail_reads`] and [`Self::hang_syncs`] from a node's next start.
-    pub fn rig_reads(&mut self, name: &str) -> Result<()> {
-        let (source, library) = (
-            self.dir().join("rigged_reads.c"),
-            self.dir().join("rigged_reads.so"),
-        );
-        fs::write(&source, include_str!("rigged_reads.c"))?;
+    /// Compiles C into a library for `LD_PRELOAD`.
+    pub fn build_library(&self, name: &str, text: &str) -> Result<PathBuf> {
+        let [source, library] = ["c", "so"].map(|it| self.dir().join(name).with_extension(it));
+        fs::write(&source, text)?;
         let built = Command::new("cc")
             .args(["-shared", "-fPIC", "-o"])
             .args([&library, &source])
             .status()?;
         ensure!(built.success(), "cc failed");
+        Ok(library)
+    }
+
+    /// Allows [`Self::hang_reads`], [`Self::fail_reads`] and [`Self::hang_syncs`] from a node's next start.
+    pub fn rig_reads(&mut self, name: &str) -> Result<()> {
+        let library = self.build_library("rigged_reads", include_str!("rigged_reads.c"))?;
         let (switch, failing) = (self.hang_switch(name), self.fail_switch(name));
         let (garbling, syncs) = (self.garble_switch(name), self.sync_switch(name));
         let slowing = self.slow_switch(name);

@@ -1,5 +1,7 @@
 //! Deadlines that pass, through both doors. `versus_redis` compares the commands' replies, and the simulator has wrong clocks.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::thread::sleep;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -508,6 +510,52 @@ fn an_expire_that_makes_no_read_answers_as_one_that_does() -> Result<()> {
         }
         let left: u64 = redis.say("TTL k")?[1..].parse()?;
         assert_eq!((left + 500) / 1000 * 1000, lifetime.unwrap_or(5000));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_clock_that_has_just_jumped_ahead_dates_no_deadline_alone() -> Result<()> {
+    const WALL_STEP: &str = include_str!("../../../../testing/recorder/lib/wall_step.c");
+    const HOUR: u64 = 3_600_000;
+    let mut cluster = Cluster::plan(Spec {
+        nodes_per_dc: 1,
+        ..Spec::new(BINARY)
+    })?;
+    let library = cluster.build_library("wall_step", WALL_STEP)?;
+    let path = cluster.dir().join("step");
+    let step = File::create(&path)?;
+    step.set_len(8)?;
+    for name in cluster.names() {
+        let mut variables = vec![format!("CARTWHEEL_MACHINE={name}")];
+        if name == NODE {
+            variables.push(format!("LD_PRELOAD={}", library.display()));
+            variables.push(format!("WALL_STEP={}", path.display()));
+        }
+        cluster.set_environment(&name, variables);
+    }
+    cluster.restart_all(&cluster.names())?;
+    cluster.settle()?;
+
+    let mut redis = redis(&cluster)?;
+    let keys = Vec::from_iter((0..20).map(|it| format!("cart{it}")));
+    for key in &keys {
+        redis.say(&format!("HINCRBY {key} mug 1"))?;
+    }
+    cluster.wait_for("the node to trust its clock", |cluster| {
+        replies(&mut redis, &["HINCRBY j mug 1", "EXPIRE j 1000"])?;
+        let mut client = cluster.client(NODE);
+        ensure!(client.metric("cartwheel_renewals_without_reads_total", &[])? > 0.0);
+        Ok(())
+    })?;
+    step.write_all_at(&HOUR.to_ne_bytes(), 0)?;
+    for key in &keys {
+        redis.say(&format!("EXPIRE {key} 600"))?;
+    }
+    let mut elsewhere = Redis::connect(cluster.node("west-1").redis_addr)?;
+    for key in &keys {
+        let left: u64 = elsewhere.say(&format!("TTL {key}"))?[1..].parse()?;
+        assert!(left <= 600, "{key} has {left} s to live");
     }
     Ok(())
 }
