@@ -1064,10 +1064,10 @@ fn a_failed_holders_fellow_on_an_empty_disk_does_not_speak_for_it() {
 fn a_holder_that_restarted_before_its_disk_failed_takes_any_member_for_its_fellow() {
     let key = cart("k");
     let (mut cluster, [failed, dead], reader) = with_two_holders(&key);
+    cluster.crash(dead);
     cluster.restart(failed);
     cluster.run_for(seconds(5));
     ruin_disk(&mut cluster, failed);
-    cluster.crash(dead);
     heal(&mut cluster);
     assert_is_degraded(&mut cluster, reader, &key);
 }
@@ -1105,7 +1105,7 @@ fn a_read_waits_for_holders_whose_one_answer_was_very_slow() {
     heal(&mut cluster);
     cluster.run_for(seconds(2));
 
-    cluster.hold_if_any(move |item| holders.contains(&item.to) && item.pings());
+    cluster.hold(move |item| item.may_bring_rows() || holders.contains(&item.to) && item.pings());
     let link = SlowLink {
         delay: millis(2500),
         ..SlowLink::default()
