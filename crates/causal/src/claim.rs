@@ -58,7 +58,9 @@ pub struct Attempt {
     held: Option<Held>,
     /// The dots of the lines that the receiving cart had removed, at the last read.
     spurned: Row,
-    /// The same read left it in doubt of a line that the terms count on.
+    /// The dots that it leaves with the guest, since they would only wait behind what an earlier attempt has copied.
+    held_back: Row,
+    /// The last read left it in doubt of a line that the terms count on.
     is_in_doubt: bool,
     /// Its driver sets this once any of its reads or writes has been degraded.
     pub is_degraded: bool,
@@ -175,6 +177,7 @@ impl Attempt {
             next_dot: first_dot(random),
             held: None,
             spurned: Row::default(),
+            held_back: Row::default(),
             is_in_doubt: false,
             is_degraded: false,
             takes_latecomers: false,
@@ -279,6 +282,11 @@ impl Attempt {
                 if !ending.is_empty() {
                     return Step::Claim(ending);
                 }
+                let too_late = self.too_late_to_copy(cart, lines, &ours);
+                if !too_late.is_empty() {
+                    self.held_back = self.held_back.merge(&too_late);
+                    return Step::Claim(Row::default());
+                }
                 // Opposite merges that have stopped halfway would wait for each other for good.
                 self.is_in_doubt =
                     (cart.is_degraded || ours.len() == 1) && !self.doubtful(cart, lines).is_empty();
@@ -303,7 +311,8 @@ impl Attempt {
 
     /// The live lines and details. After a merge with the same key has finished, or to finish another's, only those that are half moved.
     fn wanted(&self, guest: &Row, ours: &[&Entry]) -> Row {
-        let lines = live_lines(guest, &self.terms).before(&guest.and_twins(&self.known_ended));
+        let unwanted = guest.and_twins(&self.known_ended.merge(&self.held_back));
+        let lines = live_lines(guest, &self.terms).before(&unwanted);
         let has_finished = self.receipt.is_some() && guest.covers(&Row::killing(self.receipt));
         if !has_finished && self.finishes.is_none() {
             return lines;
@@ -416,14 +425,15 @@ impl Attempt {
         let mut clearing = vec![self.withdrawal(), Row::killing(self.receipt)];
         clearing.extend(self.receipt_for_terms().map(Row::killing));
         clearing.push(self.receipt_for_staying(&staying));
+        let settled = lines.seen().merge(&self.held_back);
         let gone = [
             stored.dead(),
             replaced(stored).without(hidden),
-            lines.seen(),
+            settled.clone(),
         ];
         let gone = gone.iter().fold(earlier.clone(), |all, it| all.merge(it));
         for Entry { dot, claim, .. } in ours.iter().filter(|it| gone.covers(&it.claim.dots)) {
-            clearing.extend([Row::killing([*dot]), claim.dots.without(lines)]);
+            clearing.extend([Row::killing([*dot]), claim.dots.without(&settled)]);
         }
         if !leaving.runs.is_empty() {
             // What was superseded in these lines still has their names.

@@ -160,6 +160,33 @@ fn a_line_that_a_retry_has_left_with_the_guest_outlasts_the_next_merge() {
     }
 }
 
+#[test]
+fn a_retry_leaves_what_a_plain_field_has_gained_since_it_was_copied() {
+    let [.., plain] = all_terms();
+    for (later, stalls) in [add("mug", 8), set("mug", 8)]
+        .into_iter()
+        .flat_map(|it| [(it.clone(), false), (it, true)])
+    {
+        let mut world = World::new(true);
+        world.merge(0, &plain, b"first", true);
+        let seen = &world.carts[0];
+        world.carts[0] = seen.merge(&Cart::default().write(2, seen, &[later]));
+        // Another retry stops once it has claimed the whole line.
+        let mut stalled = world.begin([0, 1], &plain, Some(b"first"));
+        while stalls && !stalled.has_claimed() {
+            if let Step::Claim(claim) = stalled.next(&world.carts[0], &Row::default()) {
+                world.carts[0] = world.carts[0].merge(&claim);
+            }
+        }
+        world.merge(0, &plain, b"first", false);
+        assert_eq!(
+            world.carts.each_ref().map(|it| it.quantity(b"mug")),
+            [8, 2, 0]
+        );
+        assert!(!world.carts[0].has_claims());
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(10_000))]
 

@@ -203,6 +203,17 @@ fn a_unit_that_is_sent_with_no_ticket_has_none_from_another_merge() {
     assert_eq!(after([max(), plain()]), 2);
 }
 
+/// One side of a split takes the line for a quantity, and the other for a value, which the removal has not seen.
+#[test]
+fn a_plain_copy_outlasts_the_removal_of_the_units_that_another_merge_brought() {
+    let (guest, shopper) = (with(1, &[add("mug", 3)]), Row::default());
+    let [units, copy] = [Terms::default(), plain()].map(|it| sent(&it, "guest", &guest, &shopper));
+    let both = units.merge(&copy);
+    assert_eq!(both.quantity(b"mug"), 3);
+    assert_eq!(both.merge(&clear(&units)).quantity(b"mug"), 3);
+    assert_eq!(both.merge(&clear(&copy)).quantity(b"mug"), 0);
+}
+
 #[test]
 fn a_plain_field_yields_to_any_set_and_to_earlier_copies() {
     let copy = |source, value, shopper: &Row| {

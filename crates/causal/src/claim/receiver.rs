@@ -102,6 +102,27 @@ impl Attempt {
         Row::merge_all(&mut staying)
     }
 
+    /// What plain fields have gained since an earlier attempt at this request copied them, as dead. A second copy would yield to the first.
+    pub(super) fn too_late_to_copy(&self, cart: &Receiver, lines: &Row, ours: &[&Entry]) -> Row {
+        let is_own = |it: &&Entry| self.sends_every_line && it.claim.request == self.request();
+        let mut late = Vec::new();
+        for earlier in self.earlier(ours).filter(is_own) {
+            let there = among(&cart.shown, &earlier.claim.brought);
+            let is_copied = |it: &&[u8]| {
+                self.terms.plain.contains(*it)
+                    && cart.shown.has_line(it)
+                    && !there.labels.states_of(it).is_empty()
+            };
+            let copied = with_details(lines, &Vec::from_iter(items(lines).filter(is_copied)));
+            late.extend(
+                copied
+                    .without(&lines.and_twins(&earlier.claim.dots))
+                    .live_spans(),
+            );
+        }
+        Row::killing(late)
+    }
+
     /// The items whose graft would bring nothing, since the cart has removed those very dots, or lowered them away.
     fn spurned<'a>(&self, cart: &Receiver, lines: &'a Row, ours: &[&Entry]) -> Vec<&'a [u8]> {
         let whole = lines.graft(&self.guest);

@@ -161,3 +161,13 @@ fn the_sweep_copies_a_plain_number_without_the_add_that_it_leaves_behind() {
     add(&mut cluster, a, GUEST, "mug", 1);
     assert_eq!(in_the_end(&mut cluster), ["1 mug", "4 mug"]);
 }
+
+#[test]
+fn a_retry_leaves_the_guest_an_add_that_would_yield_to_its_own_first_copy() {
+    let (mut cluster, [a, ..]) = cluster();
+    add(&mut cluster, a, GUEST, "mug", 2);
+    stop(&mut cluster, a, plain_mugs(), STEPS - 1);
+    add(&mut cluster, a, GUEST, "mug", 8);
+    run(&mut cluster, a, &login(plain_mugs())).unwrap();
+    assert_eq!(in_the_end(&mut cluster), ["8 mug", "2 mug"]);
+}

@@ -236,6 +236,17 @@ impl Books {
             }
             for &(rival, other) in &removers[..index] {
                 let is_split = one.is_degraded || other.is_degraded;
+                let leaves = |to| {
+                    removers.iter().any(|(it, attempt)| {
+                        matches!(it.wish, Wish::Take { cart, .. } | Wish::Merge { from: cart, .. } if cart == to)
+                            && attempt.end > one.start.min(other.start)
+                    })
+                };
+                if is_split
+                    && gets_it_in_two_forms(unit, [&entry.wish, &rival.wish]).is_some_and(leaves)
+                {
+                    causes.push(Fate::Excused);
+                }
                 if is_split || entry.is_open(one, other.start) && rival.is_open(other, one.start) {
                     if takes_half_a_move((entry, one), rival)
                         || takes_half_a_move((rival, other), entry)
@@ -263,6 +274,18 @@ impl Books {
 fn takes_half_a_move((merge, attempt): (&Entry, &Try), take: &Entry) -> bool {
     attempt.answer.is_none()
         && matches!((&merge.wish, &take.wish), (Wish::Merge { to, .. }, Wish::Take { cart, .. }) if to == cart)
+}
+
+/// The cart into which two merges both move a unit, if only one of them copies it as `plain`. That copy outlasts the other's units.
+fn gets_it_in_two_forms(unit: Unit, wishes: [&Wish; 2]) -> Option<usize> {
+    let [one, other] = wishes.map(|wish| match wish {
+        Wish::Merge {
+            from, to, terms, ..
+        } => Some((*from, *to, terms.plain.contains(&unit.item()))),
+        _ => None,
+    });
+    let (from, to, is_plain) = one?;
+    (other? == (from, to, !is_plain)).then_some(to)
 }
 
 /// Whether two requests each get a unit that they both see, if they are out of each other's sight.
