@@ -1,6 +1,7 @@
 //! What makes a request right, whichever door it came in by.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 pub use cartwheel_causal::whole_number as integer;
@@ -61,6 +62,13 @@ pub enum Wrong {
     Page,
     #[error("an idempotency key must have 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes; a UUID will do")]
     IdempotencyKey,
+    #[error(
+        "a lifetime must be a whole number of seconds from 1 to {}; leave it out to keep the deadline",
+        i32::MAX
+    )]
+    Lifetime,
+    #[error("{0} needs a cluster on this release alone; run `cartwheel upgrade finish`")]
+    NeedsUpgrade(&'static str),
     /// Redis would find this too, but only when it ran the command. So it does not abort a transaction.
     #[error("{0}")]
     RedisArgument(String),
@@ -167,11 +175,11 @@ pub fn item(name: &[u8]) -> Result<Field, Wrong> {
     Ok(fields::item_named(name))
 }
 
-/// Those that a merge is given.
+/// Those that a merge or a checkout is given.
 pub fn items(names: &[impl AsRef<[u8]>]) -> Result<BTreeSet<Field>, Wrong> {
     if names.len() > MAX_CHANGES {
         return Err(Wrong::Syntax(format!(
-            "a merge may name at most {MAX_CHANGES} fields"
+            "a merge or a checkout may name at most {MAX_CHANGES} fields"
         )));
     }
     names.iter().map(|name| item(name.as_ref())).collect()
@@ -215,6 +223,14 @@ pub fn value(value: &[u8]) -> Result<&[u8], Wrong> {
     } else {
         Ok(value)
     }
+}
+
+/// A cart's lifetime. `seconds` is `None` if the client sent something other than an integer.
+pub fn lifetime(seconds: Option<i64>) -> Result<Duration, Wrong> {
+    let seconds = seconds.filter(|it| (1..=i32::MAX.into()).contains(it));
+    seconds
+        .map(|it| Duration::from_secs(it.unsigned_abs()))
+        .ok_or(Wrong::Lifetime)
 }
 
 pub fn idempotency_key(id: &[u8]) -> Result<&[u8], Wrong> {

@@ -6,6 +6,7 @@
 
 mod auth;
 mod check;
+mod checkout;
 mod feed;
 pub mod fuzz;
 pub mod http;

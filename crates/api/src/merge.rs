@@ -6,18 +6,23 @@ use cartwheel_causal::{KeyType, Row, Terms, Timestamp};
 use cartwheel_protocol::errands::checkout;
 use cartwheel_protocol::errands::merge as errand;
 pub use cartwheel_protocol::errands::merge::Inexact;
-use cartwheel_protocol::{Found, Level, Read, Reply, Request, Saved, Write};
+use cartwheel_protocol::{Edit, Found, Level, Read, Reply, Request, Saved, Write};
 use cartwheel_ring::Key;
 use cartwheel_runtime::clock;
 
 use crate::check::{self, MAX_CHANGES, MAX_QUANTITY, Wrong};
 use crate::fields;
+use crate::lifetime::write_with_lifetime;
 use crate::limits::{MemoryPermit, ReplyMemory, SMALL_ROW_BYTES, read_within_budget};
 use crate::own_writes::OwnWrites;
 use crate::store::{self, Failure, Store};
 
 /// A checked request to move the guest's lines into the cart.
-pub struct Merge(Box<errand::Merge>);
+pub struct Merge {
+    errand: Box<errand::Merge>,
+    /// To give the cart afterwards.
+    pub lifetime: Option<Duration>,
+}
 
 /// The outcome of a merge.
 pub struct Merged {
@@ -25,6 +30,8 @@ pub struct Merged {
     pub token: Option<String>,
     /// Whether a read of the guest's cart, or one of the writes, was degraded.
     pub degraded: bool,
+    /// The cart's new deadline in milliseconds since 1970, if it was given a lifetime and is not empty.
+    pub expires_at: Option<i64>,
 }
 
 impl Merge {
@@ -41,7 +48,7 @@ impl Merge {
             return Err(Wrong::Syntax("a cart cannot be merged into itself".into()));
         }
         let idempotency_key = idempotency_key.map(check::idempotency_key).transpose()?;
-        Ok(Self(Box::new(errand::Merge {
+        let errand = Box::new(errand::Merge {
             cart,
             guest,
             w,
@@ -49,7 +56,13 @@ impl Merge {
             idempotency_key: idempotency_key.map(Vec::from),
             terms,
             after,
-        })))
+        });
+        let lifetime = None;
+        Ok(Self { errand, lifetime })
+    }
+
+    pub fn cart(&self) -> &Key {
+        &self.errand.cart
     }
 
     pub async fn run(
@@ -58,15 +71,39 @@ impl Merge {
         memory: &(impl ReplyMemory + Sync),
         own_writes: &OwnWrites<'_>,
     ) -> Result<Merged, Failure> {
+        if self.lifetime.is_some() {
+            store.ensure_upgraded("a merge with a lifetime")?;
+        }
         let door = Door {
             store,
             memory,
             own_writes,
         };
-        let merged = self.0.run(&door, rand::random()).await?;
+        let (merge, mut expires_at) = (&self.errand, None);
+        let merged = merge.run(&door, rand::random()).await?;
+        let mut degraded = merged.degraded || merged.has_left_lines;
+        let mut token = merged.saved.map(|it| it.token);
+        if let Some(lifetime) = self.lifetime {
+            // With an idempotency key, a retry moves no deadline.
+            let id =
+                (merge.idempotency_key.as_deref()).map(|it| [merge.guest.as_bytes(), it].concat());
+            let write = Write {
+                w: merge.w,
+                idempotency_key: id.map(Into::into),
+                ..Write::of(merge.cart.clone(), Edit::Cart(Vec::new()))
+            };
+            let mut saved;
+            (saved, expires_at) =
+                write_with_lifetime(store, memory.client(), write, lifetime).await?;
+            own_writes.remember(&merge.cart, &mut saved);
+            degraded |= saved.degraded;
+            token = Some(token.unwrap_or_default().and_token(&saved.token));
+        }
+        let signer = store.checker.keys.signer();
         Ok(Merged {
-            token: merged.saved.map(|it| store.receipt(&self.0.cart, &it).0),
-            degraded: merged.degraded || merged.has_left_lines,
+            token: token.map(|it| signer.sign_token(merge.cart.as_bytes(), &it)),
+            degraded,
+            expires_at,
         })
     }
 }

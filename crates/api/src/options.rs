@@ -30,6 +30,12 @@ pub struct Options {
     #[arg(long)]
     pub redis_stale_reads: bool,
 
+    // Gains the same for some keys alone. Off for the same reason. Turn it on for carts, and leave sessions and locks out.
+    // See journal/failing-over.md.
+    /// Do that only for the keys that begin with this, such as cart:. Repeatable
+    #[arg(long, value_name = "PREFIX", conflicts_with = "redis_stale_reads", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    pub redis_stale_prefix: Vec<String>,
+
     /// The HTTP address that clients are told, if not the one listened on
     #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port)]
     pub advertise_http: Option<String>,

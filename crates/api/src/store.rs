@@ -1,6 +1,6 @@
 //! The node, as the doors see it: checked requests in, signed answers out.
 
-use cartwheel_protocol::{Found, Refusal, Reply, Request, Saved, Write};
+use cartwheel_protocol::{Found, Level, Refusal, Reply, Request, Saved, Write};
 use cartwheel_ring::Key;
 use cartwheel_runtime::{Handle, Stopped};
 
@@ -72,6 +72,7 @@ pub struct Store {
     pub(crate) gates: Gates,
     pub(crate) scripts: Scripts,
     pub(crate) slot_map: SharedMap,
+    pub(crate) http_map: SharedMap,
 }
 
 impl Store {
@@ -85,12 +86,21 @@ impl Store {
             checker,
             gates: Gates::default(),
             scripts: Scripts::default(),
-            slot_map: SharedMap::default(),
+            slot_map: SharedMap::for_redis(),
+            http_map: SharedMap::for_http(),
         }
     }
 
     pub async fn write(&self, client: &Client, write: Write) -> Result<Saved, Failure> {
         saved(client.call(&self.handle, Request::Write(write)).await)
+    }
+
+    /// Refuses what a node of the last release could not take part in.
+    pub fn ensure_upgraded(&self, what: &'static str) -> Result<(), Wrong> {
+        match self.handle.level().of_protocol() >= Level::V13 {
+            true => Ok(()),
+            false => Err(Wrong::NeedsUpgrade(what)),
+        }
     }
 
     pub fn context(&self, key: &Key, found: &Found) -> String {

@@ -17,6 +17,7 @@
 //! Below level 13 a checkout ends its lines at once, and the sweep [puts the rest back](Taking::putting_back) under new dots.
 
 mod ballots;
+mod selection;
 
 use std::cell::LazyCell;
 
@@ -25,6 +26,7 @@ use crate::moves::{among, meet};
 use crate::{Assignment, Change, Dot, MOVES_FIELD, Plan, Row, Span, TAKINGS_FIELD, Timestamp};
 use crate::{Dots, Lane, details_of, is_item};
 pub use ballots::{Ballot, Rival, Standing};
+pub use selection::{Selected, Selection};
 
 /// A retry may come after two minutes, and then take a while.
 const KEPT_FOR_MS: u64 = 300_000;

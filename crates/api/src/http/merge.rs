@@ -1,6 +1,7 @@
 //! `/v1/carts/KEY/merge-from/GUEST`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
@@ -19,8 +20,10 @@ use crate::listener::Shared;
 use crate::merge::{Merge, Merged};
 use crate::own_writes::OwnWrites;
 
+pub const PATH: &str = "/v1/carts/{key}/merge-from/{guest}";
+
 /// With no body every line moves, and quantities add up.
-#[derive(Deserialize, ToSchema)]
+#[derive(Default, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields, expecting = "an object")]
 struct MergeTerms {
     /// Move only these lines, as when one is saved for later.
@@ -30,6 +33,9 @@ struct MergeTerms {
     #[schema(max_items = 1000)]
     plain: Option<Vec<String>>,
     quantities: Option<Quantities>,
+    /// Then have this cart expire in so many seconds, unless it is empty.
+    #[schema(minimum = 1)]
+    expires_in: Option<i32>,
 }
 
 /// What a line ends with if both carts have it.
@@ -40,21 +46,17 @@ enum Quantities {
     Max,
 }
 
-fn terms_in(body: &[u8]) -> Result<Terms, Wrong> {
-    let example = r#"{"items": ["hat"], "plain": ["zip"], "quantities": "max"}"#;
-    let Some(MergeTerms {
-        items,
-        plain,
-        quantities,
-    }) = extract::optional_json(body, example)?
-    else {
-        return Ok(Terms::default());
+fn terms_in(body: &[u8]) -> Result<(Terms, Option<Duration>), Wrong> {
+    let example =
+        r#"{"items": ["hat"], "plain": ["zip"], "quantities": "max", "expires_in": 86400}"#;
+    let body: MergeTerms = extract::optional_json(body, example)?.unwrap_or_default();
+    let terms = Terms {
+        items: body.items.as_deref().map(check::items).transpose()?,
+        plain: check::items(&body.plain.unwrap_or_default())?,
+        takes_larger: body.quantities == Some(Quantities::Max),
     };
-    Ok(Terms {
-        items: items.as_deref().map(check::items).transpose()?,
-        plain: check::items(&plain.unwrap_or_default())?,
-        takes_larger: quantities == Some(Quantities::Max),
-    })
+    let lifetime = body.expires_in.map(|it| check::lifetime(Some(it.into())));
+    Ok((terms, lifetime.transpose()?))
 }
 
 /// The guest's lines are saved in the cart, and have left the guest's.
@@ -66,6 +68,10 @@ pub struct MergeReceipt {
     token: Option<String>,
     /// The merge may have missed some of the guest's writes, or a read may miss the merge for a while.
     degraded: bool,
+    /// The cart's new deadline in milliseconds since 1970, if the merge had `expires_in` and the cart is not empty.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    expires_at: Option<i64>,
 }
 
 /// Move a guest's cart into this one
@@ -74,7 +80,7 @@ pub struct MergeReceipt {
 /// however merges are repeated or overlap. It moves what it can see, and nothing is taken back afterwards:
 /// a write to the guest's cart that it missed counts as later. It gets a 409 while the lines are being merged into another cart.
 #[utoipa::path(
-    post, path = "/v1/carts/{key}/merge-from/{guest}", tag = "carts",
+    post, path = PATH, tag = "carts",
     params(
         KeyPath,
         ("guest" = String, Path, min_length = 1, max_length = 1024, description = "The key of the cart to empty"),
@@ -85,7 +91,7 @@ pub struct MergeReceipt {
         ("Idempotency-Key" = Option<String>, Header, min_length = 1, max_length = 255, nullable = false,
             description = "Once a merge of these carts with this key has finished, another leaves what the guest has added since"),
     ),
-    request_body = Option<MergeTerms>,
+    request_body = MergeTerms,
     responses((status = 200, body = MergeReceipt, description = "Merged"), Problem),
 )]
 pub async fn merge_carts(
@@ -103,20 +109,30 @@ pub async fn merge_carts(
     )?;
     let strict = query.strict == Some(true);
     let after = shared.store.checker.after(&guest, &query.after)?;
-    let merge = Merge::new(
+    let (terms, lifetime) = terms_in(&extract::body(body).await)?;
+    let mut merge = Merge::new(
         cart,
         guest,
         query.w,
         strict,
         header(&headers, IDEMPOTENCY_KEY)?,
-        terms_in(&extract::body(body).await)?,
+        terms,
         after,
     )?;
+    merge.lifetime = lifetime;
     // An HTTP request follows no other, whatever connection it comes on.
     let no_writes = OwnWrites::new(&shared.limits);
-    let Merged { token, degraded } = merge
+    let Merged {
+        token,
+        degraded,
+        expires_at,
+    } = merge
         .run(&shared.store, reservation.client(), &no_writes)
         .await
         .map_err(Problem::of_repeatable)?;
-    Ok(Json(MergeReceipt { token, degraded }))
+    Ok(Json(MergeReceipt {
+        token,
+        degraded,
+        expires_at,
+    }))
 }

@@ -20,6 +20,7 @@ mod parameters;
 mod plain;
 mod problem;
 mod reservation;
+mod ring;
 mod take;
 
 use std::sync::Arc;
@@ -34,6 +35,7 @@ use cartwheel_causal::Change;
 use cartwheel_protocol::{Edit, Saved, Write};
 use cartwheel_ring::Key;
 use serde::Serialize;
+use utoipa::openapi::Required;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -72,6 +74,7 @@ pub(crate) fn router(shared: &Arc<Shared>, admin: OpenApiRouter) -> Router {
         .routes(routes!(lines::read_lines))
         .routes(routes!(take::take_cart))
         .routes(routes!(batch::read_carts))
+        .routes(routes!(ring::read_ring))
         .routes(routes!(changes::read_changes))
         .routes(routes!(listing::list_carts))
         .routes(routes!(listing::list_objects))
@@ -86,6 +89,16 @@ pub(crate) fn router(shared: &Arc<Shared>, admin: OpenApiRouter) -> Router {
         .merge(admin)
         .split_for_parts();
 
+    // Declared as an `Option`, a body would be one of an object and null, which some generated clients cannot leave out.
+    for path in [merge::PATH, take::PATH] {
+        let post = api
+            .paths
+            .paths
+            .get_mut(path)
+            .and_then(|it| it.post.as_mut());
+        let body = post.and_then(|it| it.request_body.as_mut());
+        body.expect("it has been routed").required = Some(Required::False);
+    }
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     api.components
         .get_or_insert_default()

@@ -23,6 +23,8 @@ pub struct Problem {
     r#type: &'static str,
     title: &'static str,
     status: u16,
+    /// A word for the cause, which keeps its meaning in later releases. They may add others.
+    code: &'static str,
     /// What went wrong, and what to do about it.
     detail: String,
 }
@@ -34,6 +36,7 @@ impl Problem {
             r#type: "about:blank",
             title,
             status: status.as_u16(),
+            code: code_of_status(status),
             detail: detail.to_string(),
         }
     }
@@ -42,9 +45,10 @@ impl Problem {
     pub(super) fn of_repeatable(failure: Failure) -> Self {
         let problem = Self::from(failure);
         match problem.status() {
-            StatusCode::GATEWAY_TIMEOUT => {
-                Self::new(StatusCode::SERVICE_UNAVAILABLE, problem.detail)
-            }
+            StatusCode::GATEWAY_TIMEOUT => Self {
+                code: problem.code,
+                ..Self::new(StatusCode::SERVICE_UNAVAILABLE, problem.detail)
+            },
             _ => problem,
         }
     }
@@ -66,7 +70,10 @@ impl From<Wrong> for Problem {
 
 impl From<Stopped> for Problem {
     fn from(stopped: Stopped) -> Self {
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, stopped)
+        Self {
+            code: "stopping",
+            ..Self::new(StatusCode::SERVICE_UNAVAILABLE, stopped)
+        }
     }
 }
 
@@ -99,8 +106,53 @@ impl From<Failure> for Problem {
             | Failure::AmidUnsavedWrites
             | Failure::ReadStopped => StatusCode::SERVICE_UNAVAILABLE,
         };
-        Self::new(status, failure)
+        Self {
+            code: code_of_failure(&failure).unwrap_or(code_of_status(status)),
+            ..Self::new(status, failure)
+        }
     }
+}
+
+fn code_of_status(status: StatusCode) -> &'static str {
+    match status.as_u16() {
+        401 => "unauthenticated",
+        403 => "forbidden",
+        404 => "not_found",
+        405 => "method_not_allowed",
+        408 => "request_timeout",
+        409 => "conflict",
+        410 => "cursor_too_old",
+        413 => "too_large",
+        415 => "unsupported_encoding",
+        421 => "wrong_cluster",
+        422 => "idempotency_key_reused",
+        504 => "unconfirmed",
+        500.. => "unavailable",
+        _ => "bad_request",
+    }
+}
+
+/// `None` if its status says as much.
+fn code_of_failure(failure: &Failure) -> Option<&'static str> {
+    Some(match failure {
+        Failure::Wrong(Wrong::NoContext) => "context_required",
+        Failure::Wrong(Wrong::Context(_)) => "invalid_context",
+        Failure::Wrong(Wrong::Token(_)) => "invalid_token",
+        Failure::Wrong(Wrong::Quantity { .. }) => "invalid_quantity",
+        Failure::Wrong(Wrong::NeedsUpgrade(_)) => "upgrade_unfinished",
+        Failure::Refused(Refusal::CartFull { .. }) => "cart_full",
+        Failure::Refused(Refusal::OnlyAString | Refusal::NotANumber) => "wrong_type",
+        Failure::Refused(Refusal::OnlyDegraded)
+        | Failure::Inexact(
+            Inexact::OwnerMissing | Inexact::ShopperUnread | Inexact::SharedLineInDoubt,
+        )
+        | Failure::CannotList => "would_be_degraded",
+        Failure::Inexact(Inexact::Contested) => "merge_in_progress",
+        Failure::Inexact(Inexact::KeptChanging | Inexact::Overtaken) => "contended",
+        Failure::RenewedLate => "renewed_late",
+        Failure::ReadStopped | Failure::TurnedAway => "stopping",
+        _ => return None,
+    })
 }
 
 impl IntoResponse for Problem {

@@ -1,14 +1,12 @@
 //! `/v1/carts/KEY/take`: a checkout. A [`Checkout`] has the rules.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use cartwheel_causal::Row;
-use cartwheel_protocol::errands::checkout::Checkout;
 use cartwheel_ring::Key;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -17,13 +15,22 @@ use super::extract::{self, IDEMPOTENCY_KEY, ParentKey, Query};
 use super::parameters::{KeyPath, ReadQuery, WriteQuery};
 use super::{Cart, Problem, Reservation};
 use crate::check::{self, Wrong};
+use crate::checkout::{self, Checkout};
 use crate::listener::Shared;
-use crate::merge::Door;
 use crate::own_writes::OwnWrites;
 
-#[derive(Deserialize, ToSchema)]
+pub const PATH: &str = "/v1/carts/{key}/take";
+
+/// With no body it takes everything.
+#[derive(Default, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields, expecting = "an object")]
-struct Take {}
+struct Take {
+    /// Take only what the read that gave this had. Later adds stay, and so does a line that has since been set or lowered.
+    context: Option<String>,
+    /// Take only these lines.
+    #[schema(max_items = 1000)]
+    items: Option<Vec<String>>,
+}
 
 /// What was taken out, as a read showed it.
 #[derive(Serialize, ToSchema)]
@@ -41,13 +48,13 @@ struct Taken<'a> {
 ///
 /// It removes exactly what it returns. Unless an answer says `degraded`, no two requests or merges get one line. After a 503 or no answer, send it again.
 #[utoipa::path(
-    post, path = "/v1/carts/{key}/take", tag = "carts",
+    post, path = PATH, tag = "carts",
     params(
         KeyPath, ReadQuery, WriteQuery,
         ("Idempotency-Key" = String, Header, min_length = 1, max_length = 255,
             description = "A retry that repeats this within two minutes gets the same lines, and takes no others"),
     ),
-    request_body = Option<Take>,
+    request_body = Take,
     responses((status = 200, body = Taken, description = "What the cart held, which may be nothing"), Problem),
 )]
 pub async fn take_cart(
@@ -58,20 +65,20 @@ pub async fn take_cart(
     request: Request,
 ) -> Result<Response, Problem> {
     let (store, (head, body)) = (&shared.store, request.into_parts());
-    extract::optional_json::<Take>(&extract::body(body).await, "{}")?;
+    let example = r#"{"context": "…", "items": ["mug"]}"#;
+    let body: Take =
+        extract::optional_json(&extract::body(body).await, example)?.unwrap_or_default();
     let Some(id) = extract::header(&head.headers, IDEMPOTENCY_KEY)? else {
         let advice = "a take needs an Idempotency-Key, such as the order's number, or its lines would be lost with its answer";
         return Err(Wrong::Syntax(advice.into()).into());
     };
-    let request = short_hash([key.as_bytes(), check::idempotency_key(id)?]);
     let (w, read) = (query.w, query.read(&store.checker, key.clone())?);
-    let door = Door {
-        store,
-        memory: reservation.client(),
-        own_writes: &OwnWrites::new(&shared.limits),
-    };
-    let checkout = Checkout { read, w, request };
-    let taken = (checkout.run(&door, rand::random()).await).map_err(Problem::of_repeatable)?;
+    let context = body.context.as_ref().map(String::as_bytes);
+    let items = body.items.as_deref().map(check::items).transpose()?;
+    let checkout = Checkout::new(&store.checker, read, w, id, context, items)?;
+    let no_writes = OwnWrites::new(&shared.limits);
+    let taken = checkout.run(store, reservation.client(), &no_writes).await;
+    let taken = taken.map_err(Problem::of_repeatable)?;
     reservation.replace(taken.permit);
     let signer = store.checker.keys.signer();
     Ok(Json(Taken {
@@ -83,33 +90,8 @@ pub async fn take_cart(
 }
 
 fn ids<'a>(key: &Key, lines: &'a Row) -> BTreeMap<&'a str, String> {
-    let identified = |(field, (_, dot, name)): (&'a [u8], (_, _, Option<NonZeroU64>))| {
-        let oldest = match name {
-            Some(name) => [&name.get().to_le_bytes(), field].concat(),
-            None => lines.origin_of(dot).to_bytes().into(),
-        };
-        Some((str::from_utf8(field).ok()?, line_id(key, &oldest)))
-    };
-    lines
-        .oldest_writes()
-        .into_iter()
-        .filter_map(identified)
-        .collect()
-}
-
-/// A line is known by its oldest write, which later adds do not change.
-fn line_id(key: &Key, oldest: &[u8]) -> String {
-    format!(
-        "{:032x}",
-        u128::from_be_bytes(short_hash([key.as_bytes(), oldest]))
-    )
-}
-
-fn short_hash(parts: [&[u8]; 2]) -> [u8; 16] {
-    *blake3::hash(&parts.concat())
-        .as_bytes()
-        .first_chunk()
-        .expect("a hash is longer")
+    let named = |(field, id)| Some((str::from_utf8(field).ok()?, id));
+    checkout::ids(key, lines).filter_map(named).collect()
 }
 
 #[cfg(test)]

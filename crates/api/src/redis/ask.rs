@@ -134,6 +134,17 @@ pub fn may_have_expired(saved: &Saved) -> bool {
     (saved.known.as_deref()).is_some_and(|known| node::may_have_expired(known, clock::timestamp()))
 }
 
+/// A cart as Cartwheel's own commands show it.
+pub fn lines_of(lines: &[(&[u8], Value)], reply: &mut Reply) {
+    reply.array(2 * lines.len());
+    for &(field, value) in lines {
+        match value {
+            Value::Number(number) => reply.bulk(field).integer(number),
+            Value::Bytes(bytes) => reply.bulk(field).bulk(bytes),
+        };
+    }
+}
+
 fn contents(key: &Key, found: &Found, store: &Store, reply: &mut Reply) {
     let context = store.context(key, found);
     match key.space() {
@@ -142,17 +153,7 @@ fn contents(key: &Key, found: &Found, store: &Store, reply: &mut Reply) {
                 reply.wrong_type();
                 return;
             };
-            reply
-                .array(3)
-                .flag(found.degraded)
-                .bulk(context)
-                .array(2 * lines.len());
-            for &(field, value) in &lines {
-                match value {
-                    Value::Number(number) => reply.bulk(field).integer(number),
-                    Value::Bytes(bytes) => reply.bulk(field).bulk(bytes),
-                };
-            }
+            lines_of(&lines, reply.array(3).flag(found.degraded).bulk(context));
         }
         Space::Object => {
             reply

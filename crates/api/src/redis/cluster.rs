@@ -11,7 +11,6 @@ use cartwheel_protocol::Node;
 use cartwheel_ring::{Member, NodeId, SLOTS, slot_of};
 use cartwheel_runtime::{Handle, Stopped};
 
-use super::RedisAddress;
 use super::commands::{Args, Parsed, Work, is, unknown_subcommand};
 use crate::check::Checker;
 use crate::options::split;
@@ -54,7 +53,7 @@ impl Question {
     pub async fn run(self, store: &Store, reply: &mut Reply) -> Result<(), Failure> {
         let map = async || (store.slot_map.get(&store.handle).await).or(Err(Failure::ReadStopped));
         match self {
-            Self::Slots => slots(&map().await?.masters, reply),
+            Self::Slots => slots(&*map().await?, reply),
             Self::Shards => shards(&map().await?.masters, reply),
             Self::Nodes => _ = reply.text(&nodes(&map().await?.masters)),
             Self::Info => _ = reply.text(&info(&*map().await?)),
@@ -65,8 +64,12 @@ impl Question {
     }
 }
 
-struct Master {
+/// The address at which a member serves one protocol, if it does.
+pub type AddressOf = fn(&Member) -> Option<String>;
+
+pub struct Master {
     id: String,
+    pub address: String,
     host: String,
     port: u16,
     /// First and last slots.
@@ -74,31 +77,32 @@ struct Master {
 }
 
 impl Master {
-    fn of(member: &Member) -> Option<Self> {
-        let address = RedisAddress::of(member)?.cluster;
+    fn of(member: &Member, address_of: AddressOf) -> Option<Self> {
+        let address = address_of(member)?;
         let (host, port) = split(&address)?;
         let id = blake3::hash(member.name.as_bytes()).to_hex()[..40].to_owned();
         Some(Self {
             id,
             host: host.to_owned(),
             port,
+            address,
             ranges: Vec::new(),
         })
     }
 }
 
 pub struct SlotMap {
-    /// The live members of this data center that speak the Redis protocol, this node first.
+    /// The live members of this data center that speak the protocol, this node first.
     masters: Vec<Master>,
     can_save_writes: bool,
 }
 
 impl SlotMap {
-    pub async fn draw(handle: &Handle) -> Result<Self, Stopped> {
+    pub async fn draw(handle: &Handle, address_of: AddressOf) -> Result<Self, Stopped> {
         let call = handle.with_node(Node::call_roll).await?;
         let look = move |node: &mut Node, _| {
             Some(Self {
-                masters: deal_slots(node, node.present_at(call)?),
+                masters: deal_slots(node, node.present_at(call)?, address_of),
                 can_save_writes: node.can_save_writes(),
             })
         };
@@ -109,11 +113,20 @@ impl SlotMap {
             }
         }
     }
+
+    /// The first and last slots of each range, in order.
+    pub fn ranges(&self) -> Vec<((u16, u16), &Master)> {
+        let of_each = (self.masters.iter())
+            .flat_map(|master| master.ranges.iter().map(move |range| (*range, master)));
+        let mut ranges = Vec::from_iter(of_each);
+        ranges.sort_unstable_by_key(|(range, _)| *range);
+        ranges
+    }
 }
 
-fn deal_slots(node: &Node, mut live: Vec<NodeId>) -> Vec<Master> {
+fn deal_slots(node: &Node, mut live: Vec<NodeId>, address_of: AddressOf) -> Vec<Master> {
     live.retain(|id| *id == node.id() || !node.has_closed_ports(*id));
-    let master = |id| Some((id, Master::of(node.members().get(id)?)?));
+    let master = |id| Some((id, Master::of(node.members().get(id)?, address_of)?));
     let (ids, mut masters): (Vec<_>, Vec<_>) = live.into_iter().filter_map(master).unzip();
     // A node that is stopping keeps slots only if nobody else can have them.
     let first = usize::from(ids.len() > 1 && node.has_closed_ports(ids[0]));
@@ -142,12 +155,8 @@ fn deal_slots(node: &Node, mut live: Vec<NodeId>) -> Vec<Master> {
     masters
 }
 
-fn slots(masters: &[Master], reply: &mut Reply) {
-    let mut ranges: Vec<_> = masters
-        .iter()
-        .flat_map(|master| master.ranges.iter().map(move |range| (*range, master)))
-        .collect();
-    ranges.sort_unstable_by_key(|(range, _)| *range);
+fn slots(map: &SlotMap, reply: &mut Reply) {
+    let ranges = map.ranges();
     reply.array(ranges.len());
     for ((first, last), Master { id, host, port, .. }) in ranges {
         reply
@@ -168,6 +177,7 @@ fn shards(masters: &[Master], reply: &mut Reply) {
         host,
         port,
         ranges,
+        ..
     } in masters
     {
         reply.map(2).bulk("slots").array(2 * ranges.len());
@@ -206,6 +216,7 @@ fn nodes(masters: &[Master]) -> String {
             host,
             port,
             ranges,
+            ..
         },
     ) in masters.iter().enumerate()
     {

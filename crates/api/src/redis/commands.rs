@@ -6,6 +6,7 @@ use cartwheel_ring::{Key, Space};
 
 use super::ask::Ask;
 use super::cluster::Question;
+use super::errands::Errand;
 use super::freshness::Freshness;
 use super::keys::{self, Counting};
 use super::scan::{self, Survey};
@@ -16,7 +17,6 @@ use super::{
 };
 use crate::auth::Role;
 use crate::check::{Checker, MAX_CHANGES, Wrong};
-use crate::merge::Merge;
 
 /// The words after a command's name.
 pub type Args<'a> = &'a [&'a [u8]];
@@ -51,7 +51,7 @@ pub enum Work {
     Strings(Vec<Key>, Freshness),
     Spanning(Spanning, Freshness),
     KeylessScript(Keyless),
-    Merge(Merge),
+    Errand(Errand),
     Survey(Survey),
     Cluster(Question),
 }
@@ -64,7 +64,8 @@ impl Work {
             Self::Show(key, ..) | Self::Keyed(key, _) => Some(key),
             Self::Count { keys, .. } | Self::Strings(keys, _) => keys.first(),
             Self::Spanning(spanning, _) => spanning.keys().first().copied(),
-            Self::KeylessScript(_) | Self::Merge(_) | Self::Survey(_) | Self::Cluster(_) => None,
+            Self::Errand(errand) => Some(errand.key()),
+            Self::KeylessScript(_) | Self::Survey(_) | Self::Cluster(_) => None,
         }
     }
 
@@ -74,7 +75,7 @@ impl Work {
             Self::Keyed(_, command) => command.may_write(),
             Self::Count { counting, .. } => matches!(counting, Counting::Delete),
             Self::Spanning(spanning, _) => !matches!(spanning, Spanning::Watch(_)),
-            Self::Merge(_) => true,
+            Self::Errand(_) => true,
             Self::KeylessScript(_)
             | Self::Show(..)
             | Self::Strings(..)
@@ -191,6 +192,7 @@ static SPECS: &[Spec] = &[
     keyed("pexpiretime", 2, Role::Read, deadlines::pexpiretime),
     // The guest's key is not declared, or cluster clients would refuse two keys in different slots.
     keyed("cart.merge", -3, Role::Write, own::cart_merge),
+    keyed("cart.take", -4, Role::Write, own::cart_take),
     keyed("obj.get", -2, Role::Read, own::obj_get),
     keyed("obj.put", -3, Role::Write, own::obj_put),
     keyed("obj.del", -3, Role::Write, own::obj_del),

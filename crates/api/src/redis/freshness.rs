@@ -4,10 +4,12 @@
 //! The read inside any other command is only there to give its write a context, and may be degraded.
 
 use cartwheel_protocol::{Read, Refusal};
+use cartwheel_ring::Key;
 
 use super::commands::Work;
 use super::keys::Counting;
 use super::waiters::Sequence;
+use crate::Options;
 use crate::store::Failure;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -15,11 +17,30 @@ pub enum Freshness {
     /// An error is better than an answer that may be stale.
     #[default]
     Required,
-    /// The client has sent `CART.STALE ON`, or the node has `--redis-stale-reads`.
+    /// The client has sent `CART.STALE ON`, or the node has `--redis-stale-reads`, or a `--redis-stale-prefix` for each key.
     Waived,
 }
 
 impl Freshness {
+    /// What the operator has chosen for a command's keys.
+    pub fn by_default(options: &Options, work: &Work) -> Self {
+        let prefixes = &options.redis_stale_prefix;
+        let is_waived = |key: &Key| {
+            prefixes
+                .iter()
+                .any(|it| key.name().starts_with(it.as_bytes()))
+        };
+        let are_all_waived = || match work {
+            Work::Count { keys, .. } | Work::Strings(keys, _) => keys.iter().all(is_waived),
+            Work::Spanning(spanning, _) => spanning.keys().into_iter().all(is_waived),
+            work => work.first_key().is_some_and(is_waived),
+        };
+        match options.redis_stale_reads || (!prefixes.is_empty() && are_all_waived()) {
+            true => Self::Waived,
+            false => Self::Required,
+        }
+    }
+
     /// The read for a command that shows what it finds.
     pub fn apply(self, read: &mut Read) {
         read.strict = self == Self::Required;
@@ -42,7 +63,7 @@ impl Freshness {
             Work::Count { .. }
             | Work::Own(_)
             | Work::KeylessScript(_)
-            | Work::Merge(_)
+            | Work::Errand(_)
             | Work::Survey(_)
             | Work::Cluster(_) => {}
         }

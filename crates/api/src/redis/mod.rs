@@ -17,6 +17,7 @@ mod commands;
 mod connection;
 mod deadlines;
 mod entries;
+mod errands;
 mod errors;
 mod execution;
 mod farewell;
@@ -54,6 +55,7 @@ mod waiters;
 mod watch;
 
 pub use address::RedisAddress;
+pub use cluster::MAP_GUESS_BYTES;
 pub use commands::Spec;
 pub use connection::serve_connection;
 pub use farewell::LONGEST_FAREWELL;

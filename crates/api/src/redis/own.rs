@@ -1,5 +1,7 @@
 //! Cartwheel's own commands: contexts, tokens, quorums and objects, in words that any Redis client can send.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use cartwheel_causal::{Change, Terms};
 use cartwheel_protocol::{Edit, Read, Request, Write};
@@ -7,15 +9,17 @@ use cartwheel_ring::{Key, Space};
 
 use super::ask::{Ask, Shape};
 use super::commands::{Args, Parsed, Work, is};
+use super::errands::Errand;
 use super::{quote, syntax};
 use crate::check::{self, Checker, Wrong};
+use crate::checkout::Checkout;
 use crate::merge::Merge;
 
 const CART_GET: &str = "CART.GET key [R n] [STRICT] [AFTER token]...";
-const CART_WRITE: &str =
-    "CART.WRITE key [CONTEXT c] [W n] [ID k] (ADD item n | SET item n | REMOVE item | CLEAR)...";
-const CART_ADD: &str = "CART.ADD key item n [ID k] [W n]";
-const CART_MERGE: &str = "CART.MERGE key guest [W n] [ID k] [STRICT] [AFTER token]... [PLAIN count field...] [ITEMS count item...] [MAX]";
+const CART_WRITE: &str = "CART.WRITE key [CONTEXT c] [W n] [ID k] [EX seconds] (ADD item n | SET item n | REMOVE item | CLEAR)...";
+const CART_ADD: &str = "CART.ADD key item n [ID k] [W n] [EX seconds]";
+const CART_MERGE: &str = "CART.MERGE key guest [W n] [ID k] [EX seconds] [STRICT] [AFTER token]... [PLAIN count field...] [ITEMS count item...] [MAX]";
+const CART_TAKE: &str = "CART.TAKE key ID k [CONTEXT c] [ITEMS count item...] [W n] [STRICT]";
 const OBJ_GET: &str = "OBJ.GET key [R n] [STRICT] [AFTER token]... [PAGE p]";
 const OBJ_PUT: &str = "OBJ.PUT key value [CONTEXT c] [W n] [ID k]";
 const OBJ_DEL: &str = "OBJ.DEL key context [W n] [ID k]";
@@ -70,7 +74,7 @@ fn get(checker: &Checker, key: Key, mut args: Args, usage: &str) -> Parsed {
 
 pub fn cart_write(checker: &Checker, args: Args) -> Parsed {
     let (key, mut args) = (Key::new(Space::Cart, args[0])?, &args[1..]);
-    let (mut options, mut changes) = (Options::default(), Vec::new());
+    let (mut options, mut changes) = (Options::with_lifetime(), Vec::new());
     while let [word, rest @ ..] = options.take(checker, args)? {
         let (change, rest) = match rest {
             [item, n, rest @ ..] if is(word, "add") => (check::add(item, check::integer(n))?, rest),
@@ -88,10 +92,12 @@ pub fn cart_write(checker: &Checker, args: Args) -> Parsed {
         args = rest;
     }
     let makes_a_line = |it: &Change| matches!(it, Change::Add { .. } | Change::Set { .. });
-    Ok(with_receipt(Write {
+    let write = Write {
         needs_numbers: changes.iter().any(makes_a_line),
         ..options.write(checker, key, Edit::Cart(changes))?
-    }))
+    };
+    let shape = Shape::Receipt(write.key.clone());
+    Ok(options.work(write, shape))
 }
 
 pub fn cart_add(checker: &Checker, args: Args) -> Parsed {
@@ -99,7 +105,7 @@ pub fn cart_add(checker: &Checker, args: Args) -> Parsed {
         Key::new(Space::Cart, args[0])?,
         check::add(args[1], check::integer(args[2]))?,
     );
-    let options = Options::default().and(checker, &args[3..], CART_ADD)?;
+    let options = Options::with_lifetime().and(checker, &args[3..], CART_ADD)?;
     let write = Write {
         report: true,
         takes_turn: true,
@@ -110,10 +116,7 @@ pub fn cart_add(checker: &Checker, args: Args) -> Parsed {
         key: write.key.clone(),
         field: check::item(args[1])?,
     };
-    Ok(Work::Own(Ask {
-        request: Request::Write(write),
-        shape,
-    }))
+    Ok(options.work(write, shape))
 }
 
 pub fn cart_merge(checker: &Checker, args: Args) -> Parsed {
@@ -121,7 +124,7 @@ pub fn cart_merge(checker: &Checker, args: Args) -> Parsed {
         Key::new(Space::Cart, args[0])?,
         Key::new(Space::Cart, args[1])?,
     );
-    let (mut options, mut rest) = (Options::default(), &args[2..]);
+    let (mut options, mut rest) = (Options::with_lifetime(), &args[2..]);
     let (mut strict, mut terms, mut tokens) = (false, Terms::default(), Vec::new());
     while let [word, later @ ..] = options.take(checker, rest)? {
         rest = later;
@@ -145,7 +148,32 @@ pub fn cart_merge(checker: &Checker, args: Args) -> Parsed {
         return out_of_place(b"CONTEXT", CART_MERGE);
     }
     let after = checker.after(&guest, &tokens)?;
-    Merge::new(cart, guest, options.w, strict, options.id, terms, after).map(Work::Merge)
+    let mut merge = Merge::new(cart, guest, options.w, strict, options.id, terms, after)?;
+    merge.lifetime = options.lifetime;
+    Ok(Work::Errand(Errand::Merge(merge)))
+}
+
+pub fn cart_take(checker: &Checker, args: Args) -> Parsed {
+    let (mut read, mut rest) = (Read::of(Key::new(Space::Cart, args[0])?), &args[1..]);
+    let (mut options, mut items) = (Options::default(), None);
+    while let [word, later @ ..] = options.take(checker, rest)? {
+        rest = later;
+        match counted(later) {
+            _ if is(word, "strict") => read.strict = true,
+            Some((names, later)) if is(word, "items") && items.is_none() => {
+                (items, rest) = (Some(check::items(names)?), later)
+            }
+            _ => return out_of_place(word, CART_TAKE),
+        }
+    }
+    let Some(id) = options.id else {
+        return syntax(format!(
+            "a checkout needs an ID, such as the order's number, or its lines would be lost with its answer; use {CART_TAKE}"
+        ));
+    };
+    let mut checkout = Checkout::new(checker, read, options.w, id, options.context, items)?;
+    checkout.0.selection.only_a_hash = true;
+    Ok(Work::Errand(Errand::Take(checkout)))
 }
 
 /// So many words as the first says, and the rest.
@@ -186,9 +214,19 @@ struct Options<'a> {
     context: Option<&'a [u8]>,
     w: Option<usize>,
     id: Option<&'a [u8]>,
+    lifetime: Option<Duration>,
+    takes_a_lifetime: bool,
 }
 
 impl<'a> Options<'a> {
+    /// For a command that takes `EX` too.
+    fn with_lifetime() -> Self {
+        Self {
+            takes_a_lifetime: true,
+            ..Self::default()
+        }
+    }
+
     /// Takes options off the front of `args`, and returns what is left.
     fn take(&mut self, checker: &Checker, mut args: Args<'a>) -> Result<Args<'a>, Wrong> {
         while let [word, value, rest @ ..] = args {
@@ -199,6 +237,11 @@ impl<'a> Options<'a> {
                 } if is(word, "context") => *context = Some(value),
                 Self { id: id @ None, .. } if is(word, "id") => *id = Some(value),
                 Self { w: w @ None, .. } if is(word, "w") => *w = Some(checker.quorum('W', value)?),
+                Self {
+                    lifetime: lifetime @ None,
+                    takes_a_lifetime: true,
+                    ..
+                } if is(word, "ex") => *lifetime = Some(check::lifetime(check::integer(value))?),
                 _ => break,
             }
             args = rest;
@@ -212,7 +255,17 @@ impl<'a> Options<'a> {
             .map_or(Ok(self), |word| out_of_place(word, usage))
     }
 
-    fn write(self, checker: &Checker, key: Key, edit: Edit) -> Result<Write, Wrong> {
+    fn work(&self, write: Write, shape: Shape) -> Work {
+        match self.lifetime {
+            Some(lifetime) => Work::Errand(Errand::Renewing((write, shape).into(), lifetime)),
+            None => Work::Own(Ask {
+                request: Request::Write(write),
+                shape,
+            }),
+        }
+    }
+
+    fn write(&self, checker: &Checker, key: Key, edit: Edit) -> Result<Write, Wrong> {
         checker.write(key, edit, self.context, self.w, self.id)
     }
 }

@@ -368,15 +368,22 @@ impl<'a> Pipeline<'a> {
                     .await;
                 (answered(outcome, reply), Some(permit))
             }),
-            Work::Merge(merge) => self.run(execution, async move {
-                let Environment {
-                    store, own_writes, ..
-                } = execution.environment;
-                let outcome = merge.run(store, &execution, own_writes).await;
-                let outcome = outcome
-                    .map(|merged| _ = reply.array(2).flag(merged.degraded).optional(merged.token));
-                (answered(outcome, reply), None)
-            }),
+            Work::Errand(errand) => {
+                let turn = (errand.keeps_order())
+                    .then(|| self.key_order.take(errand.key(), Access::Alone));
+                self.run(execution, async move {
+                    let outcome = async {
+                        if let Some(turn) = &turn {
+                            execution.wait_for(turn).await?;
+                        }
+                        errand.run(execution, &mut reply).await
+                    };
+                    match outcome.await {
+                        Ok(permit) => (Place::Answered(reply), permit),
+                        Err(failure) => (answered(Err(failure), reply), None),
+                    }
+                })
+            }
             Work::Survey(survey) => self.run(execution, async move {
                 match survey.run(execution, &mut reply).await {
                     Ok(permit) => (Place::Answered(reply), permit),

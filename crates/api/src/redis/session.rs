@@ -121,18 +121,17 @@ impl<'a> Session<'a> {
         }
         match work {
             Some(mut work) => {
-                self.freshness().stamp(&mut work);
+                self.freshness(&work).stamp(&mut work);
                 pipeline.start(work, self.protocol, envelope)
             }
             None => pipeline.answer(reply, envelope.permit),
         }
     }
 
-    fn freshness(&self) -> Freshness {
-        if self.takes_stale_reads || self.shared.options.redis_stale_reads {
-            Freshness::Waived
-        } else {
-            Freshness::Required
+    fn freshness(&self, work: &Work) -> Freshness {
+        match self.takes_stale_reads {
+            true => Freshness::Waived,
+            false => Freshness::by_default(&self.shared.options, work),
         }
     }
 

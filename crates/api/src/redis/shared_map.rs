@@ -6,15 +6,15 @@ use std::time::{Duration, Instant};
 use cartwheel_runtime::{Handle, Stopped};
 use tokio::sync::Mutex;
 
-use super::cluster::SlotMap;
+use super::RedisAddress;
+use super::cluster::{AddressOf, SlotMap};
 
 /// A client mostly asks because a node has just failed it, so each of this many gets a roll call of its own.
 const BURST: u32 = 8;
 /// After those there is one in this time, and a client may be sent back to a dead node for as long.
 const PAUSE: Duration = Duration::from_millis(250);
 
-#[derive(Default)]
-pub struct SharedMap(Mutex<Option<Latest>>);
+pub struct SharedMap(Mutex<Option<Latest>>, AddressOf);
 
 struct Latest {
     map: Arc<SlotMap>,
@@ -24,7 +24,15 @@ struct Latest {
 }
 
 impl SharedMap {
-    pub(super) async fn get(&self, handle: &Handle) -> Result<Arc<SlotMap>, Stopped> {
+    pub fn for_redis() -> Self {
+        Self(Mutex::default(), |it| Some(RedisAddress::of(it)?.cluster))
+    }
+
+    pub fn for_http() -> Self {
+        Self(Mutex::default(), |it| Some(it.http_addr.clone()))
+    }
+
+    pub async fn get(&self, handle: &Handle) -> Result<Arc<SlotMap>, Stopped> {
         let (asked, mut latest) = (Instant::now(), self.0.lock().await);
         let busy_until = match &*latest {
             Some(it) if it.began >= asked || it.busy_until >= asked + BURST * PAUSE => {
@@ -33,7 +41,10 @@ impl SharedMap {
             Some(it) => asked.max(it.busy_until),
             None => asked,
         };
-        let (began, map) = (Instant::now(), Arc::new(SlotMap::draw(handle).await?));
+        let (began, map) = (
+            Instant::now(),
+            Arc::new(SlotMap::draw(handle, self.1).await?),
+        );
         *latest = Some(Latest {
             map: map.clone(),
             began,

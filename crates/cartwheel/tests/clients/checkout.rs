@@ -132,7 +132,8 @@ fn both_sides_of_a_split_get_a_line_under_one_id_and_both_removals_stand() -> Re
 }
 
 #[test]
-fn a_full_cart_can_be_taken_but_not_without_an_idempotency_key_or_in_part() -> Result<()> {
+fn a_full_cart_can_be_taken_but_not_without_an_idempotency_key_or_with_a_wrong_body() -> Result<()>
+{
     let cluster = three_nodes()?;
     let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
     let fill = |part| {
@@ -147,7 +148,7 @@ fn a_full_cart_can_be_taken_but_not_without_an_idempotency_key_or_in_part() -> R
     );
     for (headers, body) in [
         (&[][..], json!({})),
-        (&[("Idempotency-Key", "k")], json!({"items": ["mug"]})),
+        (&[("Idempotency-Key", "k")], json!({"item": "mug"})),
     ] {
         assert_eq!(
             http.send_json("POST", "/v1/carts/full/take", headers, &body)?

@@ -30,6 +30,8 @@ def shop(url):
     assert [cart.items.to_dict() for cart in carts] == [{"mug": 2}, {}]
     assert read_lines.sync("ada", client=client).lines[0].details["cents"] == 899
     assert take_cart.sync("ada", client=client, body=models.Take(), idempotency_key="order").items["mug"] == 2
+    assert not merge_carts.sync("ada", "guest", client=client).degraded
+    assert take_cart.sync("ada", client=client, idempotency_key="order").items["mug"] == 2
 
 
 generate(sys.argv[1], Path(sys.argv[2]))

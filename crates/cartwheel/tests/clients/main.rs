@@ -17,6 +17,7 @@ mod http_meanings;
 mod import_memory;
 mod jobs;
 mod joins_versus_redis;
+mod journeys;
 mod known_issues;
 mod libraries;
 mod listing;

@@ -79,6 +79,30 @@ fn a_redis_read_that_would_be_degraded_fails_unless_its_connection_asked_for_sta
     Ok(())
 }
 
+#[test]
+fn an_operator_can_accept_stale_reads_of_some_keys_alone() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 1,
+        node_args: ["--redis-stale-prefix=car", "--redis-stale-prefix=wishes:"]
+            .map(Into::into)
+            .into(),
+        ..Spec::new(BINARY)
+    })?;
+    hide_a_checkout_from_the_west(&mut cluster)?;
+    let mut west = west(&cluster)?;
+    assert_eq!(west.say("HGETALL cart")?, "[mug 1]");
+    assert_eq!(west.say("EXISTS cart wishes:ada")?, ":1");
+    for read in [
+        "GET session",
+        "EXISTS cart session",
+        "MGET cart session",
+        "WATCH cart session",
+    ] {
+        assert_has(west.say(read)?, "-CLUSTERDOWN_READ");
+    }
+    Ok(())
+}
+
 /// A client that knows `CLUSTERDOWN` by its prefix may send the whole pipeline again.
 #[test]
 fn a_read_in_a_pipeline_that_writes_gets_no_error_that_clients_resend_on() -> Result<()> {

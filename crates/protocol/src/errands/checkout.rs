@@ -22,7 +22,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cartwheel_causal::{
-    Ballot, Change, Field, Row, Standing, Taking, Timestamp, details_of, makes_a_key,
+    Ballot, Change, Field, KeyType, Row, Selection, Standing, Taking, Timestamp, details_of,
+    makes_a_key,
 };
 
 use super::merge::{self, Inexact, Merge, majority};
@@ -42,13 +43,15 @@ pub trait Door: merge::Door {
     fn pause(&self, time: Duration) -> impl Future<Output = ()>;
 }
 
-/// A checked request to take all that a cart has.
+/// A checked request to take lines out of a cart.
 pub struct Checkout {
     /// How to read the cart.
     pub read: Read,
     pub w: Option<usize>,
     /// A hash of the idempotency key.
     pub request: [u8; 16],
+    /// A retry gets its first attempt's lines, whatever it selects.
+    pub selection: Selection,
 }
 
 /// The outcome of a checkout.
@@ -133,6 +136,15 @@ impl Patience {
 
 // A request must not wait for memory while it holds some, so each read's rows are dropped before the next is made.
 impl Checkout {
+    pub fn of_all(read: Read, request: [u8; 16]) -> Self {
+        Self {
+            read,
+            w: None,
+            request,
+            selection: Selection::default(),
+        }
+    }
+
     pub async fn run<D: Door>(
         &self,
         door: &D,
@@ -151,6 +163,7 @@ impl Checkout {
         let read = Read {
             evidence: Evidence::Clocks,
             is_for_edit: true,
+            after: self.read.after.and_token(&self.selection.needs()),
             ..self.read.clone()
         };
         door.read_guest(read, None).await
@@ -177,11 +190,18 @@ impl Checkout {
                 basis,
             });
             let is_retry = Taking::has_any_of(&found.decoded, &self.request);
+            let is_no_hash = found
+                .decoded
+                .key_type()
+                .is_some_and(|it| it != KeyType::Hash);
+            let is_of_another_type = self.selection.only_a_hash && is_no_hash && !is_retry;
             let meets = |claimed: Row| {
-                !(is_retry || found.degraded)
-                    && (found.decoded.live_spans()).any(|it| claimed.has_seen_any(it))
+                let items = self.selection.items.as_ref();
+                let chosen = items.map(|it| found.decoded.only_fields(it.iter().map(|it| &it[..])));
+                let mut wanted = chosen.as_ref().unwrap_or(&found.decoded).live_spans();
+                !(is_retry || found.degraded) && wanted.any(|it| claimed.has_seen_any(it))
             };
-            let is_refused = insisting.is_none() && self.read.strict;
+            let is_refused = is_of_another_type || (insisting.is_none() && self.read.strict);
             if is_refused || (have_merges_ended.is_none() && meets(found.decoded.claimed())) {
                 let stopped = found.decoded.unfinished_merges();
                 if times_overtaken > 0 {
@@ -191,7 +211,9 @@ impl Checkout {
                     drop(turn);
                 }
                 drop((found, permit));
-                if is_refused {
+                if is_of_another_type {
+                    return Err(Refusal::OnlyAString.into());
+                } else if is_refused {
                     return Err(Inexact::Overtaken.into());
                 } else if !patience.lasts(door).await {
                     let outcome = Merge::finish(door, key, stopped, job).await;
@@ -207,7 +229,7 @@ impl Checkout {
                 is_verdict: false,
                 is_in_doubt,
             });
-            let (lines, write) = removal(key.clone(), &found, &self.request, door.timestamp(), bid);
+            let (lines, write) = removal(self, &found, door.timestamp(), bid);
             let write = Write {
                 w: self.w,
                 turn,
@@ -272,8 +294,9 @@ impl Checkout {
                     drop((found, standing, permit));
                     if !patience.lasts(door).await {
                         for request in rivals {
-                            let (read, w) = (self.read.clone(), None);
-                            _ = Self { read, w, request }.decide(door, attempt).await;
+                            _ = Self::of_all(self.read.clone(), request)
+                                .decide(door, attempt)
+                                .await;
                         }
                     }
                     continue;

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use cartwheel_causal::{Change, TAKINGS_FIELD, Terms, details_of};
+use cartwheel_causal::{Change, Selection, TAKINGS_FIELD, Terms, details_of};
 use cartwheel_protocol::errands::checkout::{Checkout, Taken};
 use cartwheel_protocol::errands::merge::Merge;
 use cartwheel_protocol::{Found, Read};
@@ -78,6 +78,7 @@ fn checkout(key: &str, order: u8) -> Checkout {
         },
         w: None,
         request: [order; 16],
+        selection: Selection::default(),
     }
 }
 

@@ -70,11 +70,7 @@ fn merge(cluster: &mut Cluster, host: Host, [from, to]: [&str; 2], terms: Terms)
 }
 
 fn check_out(cluster: &mut Cluster, host: Host, order: u8) -> Found {
-    let checkout = Checkout {
-        read: Read::of(cart(ADA)),
-        w: None,
-        request: [order; 16],
-    };
+    let checkout = Checkout::of_all(Read::of(cart(ADA)), [order; 16]);
     let random = cluster.now().as_micros() << 24;
     let cluster = &RefCell::new(cluster);
     let door = Door::new(cluster, host);

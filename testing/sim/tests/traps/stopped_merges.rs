@@ -86,8 +86,8 @@ fn a_half_moved_line_that_the_shopper_has_bought_leaves_the_guest() {
     add(&mut cluster, a, GUEST, "mug", 4);
     stop(&mut cluster, a, Terms::default(), STEPS - 1);
     {
-        let (read, w, request) = (Read::of(cart(ADA)), None, [7; 16]);
-        let (cluster, order) = (&RefCell::new(&mut cluster), Checkout { read, w, request });
+        let order = Checkout::of_all(Read::of(cart(ADA)), [7; 16]);
+        let cluster = &RefCell::new(&mut cluster);
         let door = Door::new(cluster, a);
         let taken = Errand::new(order.run(&door, 8 << 40)).finish().unwrap();
         assert_eq!(taken.found.decoded.quantity(b"mug"), 4);

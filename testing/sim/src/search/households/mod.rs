@@ -260,8 +260,7 @@ impl Household {
                     strict,
                     ..Read::of(carts[cart].clone())
                 };
-                let (w, request) = (None, id);
-                let found = Checkout { read, w, request }.run(door, random).await?.found;
+                let found = Checkout::of_all(read, id).run(door, random).await?.found;
                 door.is_degraded.update(|it| it || found.degraded);
                 return Ok((*found.decoded).clone());
             }
