@@ -3,7 +3,7 @@
 //! A write's home gives it the next three dots of a lane that no actor has. The first is dead from the start. The others may hold
 //! expiry's record of the write, as its home saw it and as its replicas amend that. Together they cost a row one run for each home.
 //!
-//! A row that has a trace must have its write too. So whatever repeats a row's dead dots leaves the traces out, as a context does.
+//! A row that has a trace must have its write too. So contexts leave traces out, and a home takes them out of a delta that repeats any.
 
 use crate::row::DEAD;
 use crate::{Actor, Dot, Lane, Row, Span};
@@ -94,6 +94,16 @@ impl Row {
         self.rewrite(|run| (run.state == DEAD && !run.span.lane.holds_traces()).then_some(run))
     }
 
+    /// This delta without the traces that it repeats, if it does. The ends of their records alone are no traces.
+    pub fn without_traces(&self) -> Option<Self> {
+        let has_one = |it: Span| it.lane.holds_traces() && it.start.next_multiple_of(DOTS) < it.end;
+        self.spans_of_traces().any(has_one).then(|| {
+            let mut row = self.clone();
+            row.runs.retain(|run| !has_one(run.span));
+            row
+        })
+    }
+
     fn is_dead_or_unseen(&self, dot: Dot) -> bool {
         self.is_dead(dot) || !self.has_seen_any(dot.span())
     }
@@ -154,6 +164,16 @@ mod tests {
         let trace = Row::default().next_trace(actor());
         let ends = Row::killing([trace.for_record(), trace.for_amendment()]);
         assert!(ends.traces_of_removals().is_empty());
+    }
+
+    #[test]
+    fn a_delta_is_rid_of_traces_and_still_ends_records() {
+        let record = Row::killing([Row::default()
+            .next_trace(Actor::from_random(1 << 60))
+            .for_record()]);
+        let [plain, repeating] = [0, 2].map(|it| after_removals(it).merge(&record));
+        assert_eq!(plain.without_traces(), None);
+        assert_eq!(repeating.without_traces(), Some(plain));
     }
 
     #[test]

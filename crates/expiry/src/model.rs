@@ -582,6 +582,7 @@ fn edits_on_both_sides(seed: u64, most_requests: u8) {
     }));
     world.renew_on(ALL);
     let mut courses: [Course; 2] = [0, 1].map(|_| vec![(old.clone(), Lines::new())]);
+    let mut set = [Lines::new(), Lines::new()];
     // For each value, its line and its dot.
     let mut values = Vec::from_iter(old.iter().map(|it| (*it, *it, world.dot_of(0, *it))));
     for _ in 0..random.u8(2..most_requests) {
@@ -598,8 +599,9 @@ fn edits_on_both_sides(seed: u64, most_requests: u8) {
             }
             (3, Some(line)) => {
                 world.begin(format_args!("set {nodes:?} {line}"));
-                let set = Change::assigning_number(line.to_string().as_bytes().into(), 5);
-                world.write(nodes, Some(&read.context), vec![set]);
+                let change = Change::assigning_number(line.to_string().as_bytes().into(), 5);
+                world.write(nodes, Some(&read.context), vec![change]);
+                set[side].insert(line);
                 new = Some(line);
                 [line].into()
             }
@@ -626,7 +628,8 @@ fn edits_on_both_sides(seed: u64, most_requests: u8) {
     let (shown, log) = (world.view(ALL).lines, &world.log);
     if may_have_been_empty {
         assert_eq!(shown, kept, "an add is lost: seed {seed} {log:?}");
-    } else if most_requests <= 18 {
+    } else if most_requests <= 18 && set[0].is_disjoint(&set[1]) {
+        // Two sides' values for one line might have been attempts at one write.
         assert!(
             shown.is_empty(),
             "a line has outlived its cart: seed {seed} {log:?}"

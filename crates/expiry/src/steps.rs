@@ -15,7 +15,9 @@
 //!
 //! A home works a step out from its own copy. If a replica has more, the write's [review](super::amending) saves an amended one.
 
-use cartwheel_causal::{Assignment, Row, STRING_FIELD, Span, Timestamp, Trace, makes_a_key};
+use cartwheel_causal::{
+    Assignment, Row, STRING_FIELD, Span, Timestamp, Trace, derived_actor, makes_a_key,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Deadline;
@@ -28,11 +30,14 @@ const MOST_STEPS: usize = 16;
 const MOST_BYTES: usize = 4096;
 /// A step names no more runs of the lines that it left. Any one of them guards it.
 const MOST_RUNS_LEFT: usize = 16;
+const MOST_FIELDS: usize = 16;
 
 /// Each row is a set of dots.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Step {
     ended: Row,
+    /// One byte of the hash of each field that it ended, unless they are many or unknown. That is too little to tell a name by.
+    fields: Vec<u8>,
     left: Row,
     /// The traces that came before it.
     known: Row,
@@ -54,8 +59,10 @@ pub(super) fn listed_traces(row: &Row) -> Row {
 pub(super) struct Past<'a> {
     row: &'a Row,
     /// The latest first.
-    steps: Vec<(Trace, Step)>,
+    steps: Vec<Numbered>,
 }
+
+type Numbered = (Trace, Step);
 
 impl<'a> Past<'a> {
     pub fn of(row: &'a Row) -> Self {
@@ -89,11 +96,12 @@ impl<'a> Past<'a> {
         if !explained.covers(&self.row.traces_of_removals()) {
             return false;
         }
-        let mut unguarded = Vec::from_iter(later.map(|it| &it.1));
-        let ended_by = |steps: &[&Step]| union(steps.iter().map(|it| it.ended.clone()));
-        let ended = ended_by(&unguarded);
+        let (mut guarded, mut unguarded) = (Vec::<&Numbered>::new(), Vec::from_iter(later));
+        let ended_by = |steps: &[&Numbered]| union(steps.iter().map(|it| it.1.ended.clone()));
         loop {
-            let lasting = ended.without(&ended_by(&unguarded));
+            let mut sure = guarded.clone();
+            sure.retain(|one| !unguarded.iter().any(|it| self.may_end_twins(one, it)));
+            let lasting = ended_by(&sure).without(&ended_by(&unguarded));
             if witnesses.is_some_and(|it| meet(it, &lasting)) {
                 return true;
             }
@@ -101,12 +109,29 @@ impl<'a> Past<'a> {
             let is_guarded = |it: &Step| {
                 meet(&it.left, live) || (it.known.covers(known) && meet(&it.left, &lasting))
             };
-            let count = unguarded.len();
-            unguarded.retain(|it| !is_guarded(it));
-            if unguarded.is_empty() || unguarded.len() == count {
+            let count = guarded.len();
+            guarded.extend(unguarded.extract_if(.., |it| is_guarded(&it.1)));
+            if unguarded.is_empty() || guarded.len() == count {
                 return unguarded.is_empty();
             }
         }
+    }
+
+    /// Whether the `other` may have ended another attempt's copy of what `one` ended. A row forgets that two dead dots were twins.
+    fn may_end_twins(&self, (trace, one): &Numbered, (its_trace, other): &Numbered) -> bool {
+        let are_concurrent =
+            !one.known.has_seen(its_trace.dots()) && !other.known.has_seen(trace.dots());
+        let share_a_field = (one.fields.is_empty() || other.fields.is_empty())
+            || one.fields.iter().any(|it| other.fields.contains(it));
+        let earlier = self
+            .steps
+            .iter()
+            .filter(|it| one.known.has_seen(it.0.dots()));
+        are_concurrent
+            && share_a_field
+            && !union(earlier.map(|it| it.1.ended.clone()))
+                .merge(&one.ended)
+                .covers(&other.ended)
     }
 
     /// The dots of the steps that must go to make room for one of so many bytes.
@@ -145,6 +170,7 @@ impl Step {
             it.has_witness(copy, last_end) || past.upholds(*dots, it, last_end)
         });
         (!left.is_empty()).then(|| Self {
+            fields: fields_of(&ended, copy),
             ended,
             left: Row::killing(left.spans().take(MOST_RUNS_LEFT)),
             known: copy.traces_of_removals(),
@@ -182,6 +208,20 @@ impl Step {
                 .then(|| step.at(dots).merge(&Row::killing([trace.for_record()])))
         });
         Row::merge_all(&mut Vec::from_iter(amendments))
+    }
+}
+
+fn fields_of(dots: &Row, copy: &Row) -> Vec<u8> {
+    let named = || copy.live_stamps().filter(|it| dots.has_seen_any(it.1));
+    let hash = |field| {
+        derived_actor("cartwheel step", field, 0, None)
+            .lane(0)
+            .0
+            .to_be_bytes()[1]
+    };
+    match named().count() <= MOST_FIELDS && Row::killing(named().map(|it| it.1)).covers(dots) {
+        true => named().map(|it| hash(it.0)).collect(),
+        false => Vec::new(),
     }
 }
 
@@ -243,7 +283,9 @@ impl Tracing {
         if before.has_seen(self.trace.dots().first().span()) || delta.has_line(DEADLINE) {
             return None;
         }
-        let step = Step::of(before, &delta.hiding_moves(), self.ended.clone(), now)?;
+        let mut step = Step::of(before, &delta.hiding_moves(), self.ended.clone(), now)?;
+        // An outline has no names.
+        step.fields = (self.step.iter().flat_map(|it| it.fields.clone())).collect();
         (self.step.as_ref() != Some(&step)).then(|| step.at(self.trace.for_amendment()))
     }
 }

@@ -191,6 +191,9 @@ impl Local {
         let mut stored = self.store.adopt(disk);
         self.counters.rows_salvaged += stored.rows_salvaged;
         self.view.founded |= stored.founded;
+        if stored.founded && !stored.is_traced {
+            self.settings.level_rose.get_or_insert_default();
+        }
         (self.is_first_run, self.is_founding) = (!self.view.founded, false);
         if stored
             .name
@@ -229,7 +232,7 @@ impl Local {
         self.awaits_seeds = self.view.founded && self.view.present() == [self.me];
         self.follow_datacenters(&datacenters);
         self.store_name();
-        self.store.put_founded(self.view.founded);
+        self.store_founded();
         self.outputs
             .extend(self.view.founded.then_some(Output::Founded));
 
@@ -573,6 +576,29 @@ impl Local {
     pub fn awaited_volumes(&self) -> impl Iterator<Item = &Absence> {
         let are_awaited = self.awaits_volumes();
         (self.horizon.volumes.all()).filter(move |it| are_awaited && it.cause == Cause::Replaced)
+    }
+
+    pub fn store_founded(&mut self) {
+        (self.store).put_founded(self.view.founded, self.settings.are_removals_traced());
+    }
+
+    pub fn raise_level(&mut self, level: crate::Level) {
+        if level > self.settings.level {
+            let has_a_past = self.view.founded && !self.is_founding;
+            self.settings.level = level;
+            self.settings.level_rose = has_a_past.then(|| self.time().time);
+            self.store_founded();
+        }
+    }
+
+    /// Notes when every member has followed a rise of the level, and has handed over what it had saved before.
+    pub fn follow_level(&mut self) {
+        if self.settings.level >= crate::Level::V13
+            && (self.settings.level_rose).is_some_and(|it| it < self.clearance(&[]).horizon)
+        {
+            self.settings.level_rose = None;
+            self.store_founded();
+        }
     }
 
     /// What a sweep may destroy of a key with these owners.

@@ -179,8 +179,7 @@ impl Node {
 
             self.gossip.beat(local);
             self.backfills.beat(local.now);
-            local.settings.level_rose =
-                (local.settings.level_rose).filter(|rose| local.clearance(&[]).horizon <= *rose);
+            local.follow_level();
             let awaits_volumes = local.awaits_volumes();
             local.store.age_receipts(local.now, || {
                 let is_missed = |it: &NodeId| {
@@ -463,12 +462,7 @@ impl Node {
 
     /// The driver calls this once the disk has the level's label, and before it hands over any message of that level.
     pub fn raise_level(&mut self, level: crate::Level) {
-        let local = &mut self.local;
-        if level > local.settings.level {
-            local.settings.level = level;
-            local.settings.level_rose =
-                (local.view.founded && !local.is_founding).then(|| local.time().time);
-        }
+        self.local.raise_level(level);
     }
 
     /// How much of its time the node has lately had nothing to do, from 0 to 1. Background work leaves clients some of that.

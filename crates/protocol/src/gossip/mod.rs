@@ -881,7 +881,7 @@ fn with_replaced(local: &Local, mut records: Vec<Arc<Member>>) -> Vec<Arc<Member
 
 fn found(local: &mut Local) {
     if !std::mem::replace(&mut local.view.founded, true) {
-        local.store.put_founded(true);
+        local.store_founded();
         local.outputs.push_back(Output::Founded);
     }
 }

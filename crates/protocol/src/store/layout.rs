@@ -9,7 +9,7 @@
 //! 'c' place:8                                  a commit in the log of changed keys
 //! 'd' due:8 partition:2 hash:12                a cart that falls due then
 //! 'e'                                          1, once the carts of formats 4 and 5 that fall due have their stamps
-//! 'f'                                          1, once the cluster is known to be founded
+//! 'f'                                          1, once the cluster is known to be founded; 2, once all its removals have traces
 //! 'g'                                          the disk's age, which tells the generation of receipts
 //! 'j' generation:4 partition:2 id:12           the receipts under one idempotency key
 //! 'k' node:8                                   this node's cursors in that one's log

@@ -29,6 +29,8 @@ pub(crate) struct Stored {
     pub members: Vec<Arc<Member>>,
     pub members_digest: u64,
     pub founded: bool,
+    /// Every member was known to have reached level 13.
+    pub is_traced: bool,
     pub ownerships: Vec<(Partition, Ownership)>,
     pub copy_notes: Vec<(Partition, CopyNote)>,
     pub covers: Option<Note>,
@@ -165,7 +167,8 @@ impl Store {
         let heritage = self.staging.get(layout::HERITAGE)?;
         stored.heritage =
             (heritage.and_then(|it| postcard::from_bytes(&it).ok())).unwrap_or_default();
-        stored.founded = self.staging.get(layout::FOUNDED)?.is_some();
+        let founded = self.staging.get(layout::FOUNDED)?;
+        (stored.founded, stored.is_traced) = (founded.is_some(), founded.as_deref() == Some(&[2]));
         let partitions = self.layout.partitions;
         self.staging.scan_all(layout::TENURES, |entry, value| {
             let partition = u16::from_be_bytes(*entry.last_chunk()?);

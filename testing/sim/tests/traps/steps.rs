@@ -9,6 +9,7 @@ use crate::amendments::lag;
 use crate::missed_deadlines::nine_at;
 use crate::neighbours;
 use crate::renewals::{heal, renew};
+use crate::sharing::add_once;
 
 /// The cart has a mug, a hat and a minute. Gives an owner on the large side, and one on the small.
 fn two_lines_and_a_cut(level: Level, key: &Key) -> (Cluster, [Host; 2]) {
@@ -156,6 +157,24 @@ fn a_line_that_one_request_removes_and_sets_again_stays_if_the_other_side_remove
     assert_eq!(shown, "5 mug", "a saved add is lost");
 }
 
+/// The pen's two copies are one line, so the cart may have been empty once the mug had gone.
+#[test]
+fn a_step_is_not_guarded_by_a_retried_add_whose_twin_the_other_side_removed() {
+    let key = cart("k");
+    let (mut cluster, [large, _, small]) = nine_at(Level::NEWEST, &key);
+    fill_and_cut(&mut cluster, [large, small], &key);
+    for side in [large, small] {
+        take_out(&mut cluster, side, &key, "hat");
+        cluster.save(side, &key, add_once("pen"));
+    }
+    take_out(&mut cluster, large, &key, "pen");
+    take_out(&mut cluster, small, &key, "mug");
+    cluster.save(small, &key, add("cup", 1));
+    take_out(&mut cluster, small, &key, "pen");
+    let shown = after_the_deadline(cluster, large, &key);
+    assert_eq!(shown, "1 cup", "a saved add is lost");
+}
+
 /// The large side's renewal ends the step of its removal.
 #[test]
 fn a_step_is_not_guarded_by_a_line_that_was_removed_before_a_renewal() {
@@ -185,29 +204,36 @@ fn a_cart_keeps_its_deadline_through_more_swaps_than_it_has_room_to_remember() {
     assert_eq!(after_the_deadline(cluster, large, &key), "nothing");
 }
 
-/// The large side removes the mug at the old level, and so with no trace.
-fn upgraded_in_a_split(renews: bool) {
+/// The small side removes the mug at the old level, and so with no trace.
+fn upgraded_in_a_split(then: impl FnOnce(&mut Cluster, Host, &Key)) {
     let key = cart("k");
     let (mut cluster, [large, small]) = two_lines_and_a_cut(Level::V12, &key);
-    take_out(&mut cluster, large, &key, "mug");
+    take_out(&mut cluster, small, &key, "mug");
     cluster.finish_upgrade();
     cluster.run_for(seconds(5));
-    if renews {
-        renew(&mut cluster, small, &key, 60);
-    }
-    swap_both_for_a_pen(&mut cluster, small, &key);
+    then(&mut cluster, large, &key);
+    swap_both_for_a_pen(&mut cluster, large, &key);
     let shown = after_the_deadline(cluster, large, &key);
     assert_eq!(shown, "1 pen", "a saved add is lost");
 }
 
 #[test]
 fn no_step_upholds_a_deadline_from_before_the_upgrade() {
-    upgraded_in_a_split(false);
+    upgraded_in_a_split(|_, _, _| {});
 }
 
 #[test]
 fn nor_one_that_is_given_before_every_member_has_been_heard_since() {
-    upgraded_in_a_split(true);
+    upgraded_in_a_split(|cluster, via, key| renew(cluster, via, key, 60));
+}
+
+#[test]
+fn nor_one_that_a_node_gives_after_a_restart_meanwhile() {
+    upgraded_in_a_split(|cluster, via, key| {
+        cluster.restart(via);
+        cluster.run_for(seconds(10));
+        renew(cluster, via, key, 60);
+    });
 }
 
 #[test]
@@ -259,6 +285,24 @@ fn a_cart_that_had_a_removal_leaves_at_most_forty_bytes_as_it_expires() {
 
 mod known_issues {
     use super::*;
+
+    /// A cart with no deadline saves no steps.
+    #[test]
+    #[should_panic = "has outlived its cart"]
+    fn a_cart_keeps_a_deadline_that_the_side_which_removed_its_line_had_not_heard_of() {
+        let key = cart("k");
+        let (mut cluster, [large, _, small]) = nine_at(Level::NEWEST, &key);
+        cluster.save(large, &key, add("mug", 1));
+        cluster.run_for(seconds(2));
+        let [d, e] = neighbours(&cluster, small);
+        cluster.isolate(&[small, d, e]);
+        renew(&mut cluster, small, &key, 60);
+        cluster.save(small, &key, add("hat", 1));
+        cluster.save(large, &key, add("pen", 1));
+        take_out(&mut cluster, large, &key, "mug");
+        let shown = after_the_deadline(cluster, large, &key);
+        assert!(!shown.contains("hat"), "the hat has outlived its cart");
+    }
 
     /// Each side has forgotten whether the other's removal could have emptied the cart.
     #[test]
