@@ -120,7 +120,9 @@ impl Attempt {
                     .live_spans(),
             );
         }
-        Row::killing(late)
+        // Another request may have brought them already.
+        let others = self.earlier(ours).filter(|it| !is_own(it));
+        others.fold(Row::killing(late), |late, it| late.without(&it.claim.dots))
     }
 
     /// The items whose graft would bring nothing, since the cart has removed those very dots, or lowered them away.
