@@ -3,7 +3,7 @@
 *2027-01-10. Status: current, from level 13.*
 
 **Decision.** An attempt at a merge first ends, in the guest's cart, what an earlier claim has delivered and the other cart has passed on. Only then does it claim the rest of that line.
-A standby that has come to wait behind a half-moved line stays with the guest.
+A standby that has come to wait behind a half-moved line stays with the guest, and so does what a plain field has gained since an earlier attempt copied it.
 
 ## The problem
 
@@ -38,5 +38,12 @@ A search tried every sequence of up to four merges among three carts, each on an
 - That the bug could only double a line. A copy that has gone round waits behind its own ancestor, and a merge drops the standbys that wait in a line which it moves. That was the only copy left.
 - That a retry protects a line by leaving it with the guest. It ended the claim too, so the next merge could not tell what had come later, took the line for delivered, and lost it. With no claim, all now counts as later.
 - That the sweep copies what was claimed. It took the number from the whole line, so an add that it left behind was in both carts.
+- That a retry may copy a plain field again. If the guest had added 8 to a half-moved 2, the copy of 10 yielded to the first, and the add was lost. Random histories on real nodes showed that in 5 of 100. The retry now leaves the 8 with the guest.
+  Replacing the first copy would not do, since the second would then wait behind any units that the shopper has added.
+
+## What is right as it is
+
+One side of a split brings a line as units, and removes them. The other copies it as `plain`. The copy then shows, as any set does that a removal has not seen (seed 300000777452 at `4c0cec70`).
+A copy that ended with those units would also take the part of its number that the remover never saw.
 
 `a_line_counts_once_however_it_goes_round_three_carts` tries up to eight merges with retries and sweeps, and has passed 100,000 histories.
