@@ -8,7 +8,7 @@ use cartwheel_causal::{Dot, Row, Sign, Span, Stamp, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::readings::SKEW;
-use super::records::{FIELDS, Lifetime, Record, is_involved, later, may_have_expired};
+use super::records::{FIELDS, Lapse, Lifetime, Record, is_involved, later, may_have_expired};
 use super::stamping::{Renewal, latest_birth, lines};
 use super::steps::Step;
 use super::timeline::{Timeline, common};
@@ -216,8 +216,15 @@ impl Review<'_> {
                         && !self.delta.has_seen_any(dots)
                 })
             };
+            // The write that saves an expiry repeats the deadlines which have passed.
+            let lapsed = Lapse::all_in(self.delta)
+                .map(|(_, it)| Deadline::At(it.time))
+                .max();
             let is_late = |it: &Lifetime| {
-                !it.covered.is_empty() && it.covered.without(&ended).is_empty() && !has_its_cart(it)
+                lapsed < Some(it.until)
+                    && !it.covered.is_empty()
+                    && it.covered.without(&ended).is_empty()
+                    && !has_its_cart(it)
             };
             let late = Lifetime::all_in(self.delta).filter(|(_, it)| is_late(it));
             let late = Row::killing(late.map(|(dots, _)| dots));

@@ -256,6 +256,13 @@ pub fn complete(
     plan.push(lifetime.assigning());
 }
 
+/// Such deadlines take no line. A drop on one would look like a checkout that came before the expiry.
+fn has_only_blanks_since_an_expiry(context: &Context) -> bool {
+    context.has_field(PAST)
+        && !context.has_field(DEADLINE)
+        && context.deadline == Some(Timestamp(u64::MAX))
+}
+
 /// The write as a row, without its stamp.
 ///
 /// Even a clear spares the records of past expiries, since they also hide lines that it has not seen. So it spares them all
@@ -271,7 +278,11 @@ pub fn delta(
     };
     if plan.clears() {
         let spares_all = context.deadline < Some(now) && plan.assigned(DEADLINE).is_none();
-        let is_spared = |field: &&[u8]| *field == PAST || (spares_all && *field != DESTROYED);
+        let spares_idle =
+            has_only_blanks_since_an_expiry(context) && plan.assigned(DEADLINE).is_none();
+        let is_spared = |field: &&[u8]| {
+            *field == PAST || (spares_all && *field != DESTROYED) || (spares_idle && *field == IDLE)
+        };
         return plan.delta(
             Some(&context.without_fields(FIELDS.into_iter().filter(is_spared))),
             allocation,

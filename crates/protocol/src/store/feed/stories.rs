@@ -1,6 +1,6 @@
 //! What a reader is told who comes to one copy's list only after all has happened.
 
-use cartwheel_causal::{Allocation, Change, Context, Lane, Need, Plan, Span, makes_a_key};
+use cartwheel_causal::{Allocation, Change, Context, Lane, Need, Plan, Sign, Span, makes_a_key};
 use cartwheel_expiry::timeline::Timeline;
 use cartwheel_expiry::{self as expiry, Clocks, Deadline, Evidence, Moment};
 
@@ -266,6 +266,17 @@ fn a_deadline_for_a_missing_cart_is_no_delete_and_hides_no_expiry() {
         assert_eq!(owner.gets(|it| expire(it, 21, 30)).tells(), told);
         assert_eq!(owner.gets(|it| sweep(it, 1 << 30)).tells(), told);
     }
+}
+
+#[test]
+fn a_flagged_deadlines_expiry_stays_one_if_its_empty_key_gets_a_deadline_and_a_delete() {
+    let mut owner = Owner::of_a_mug();
+    owner.gets(|it| it.merge(&Sign::Flag.on(&it.seen())));
+    assert_eq!(owner.gets(|it| lapse(it, 11)).tells(), ["mug expired"]);
+    owner.gets(|it| expire(it, 12, 30));
+    owner.gets(|it| write(it, 13, |_| vec![Change::Clear]));
+    assert_eq!(owner.tells(), ["mug expired"]);
+    assert_eq!(owner.gets(|it| sweep(it, 1 << 30)).tells(), ["mug expired"]);
 }
 
 #[test]
