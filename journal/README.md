@@ -237,6 +237,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A deadline from before a delete took later adds](bug-deadline-from-before-a-delete.md) (fixed): a write that empties a cart now says when.
 - [A lifetime that was counted late took later adds](bug-late-lifetime-takes-later-adds.md) (fixed): it now takes only what its writer saw, or what surely came in time.
 - [A wrong clock and a slow owner left a lifetime without a time](bug-third-clock-is-late.md) (fixed): another machine is now asked.
+- [What a search of features in every mode found](features-in-every-mode.md) (fixed): a clock that had jumped, two wrong words of the feed, and two races of checkouts.
 - [One machine's wrong clock expired carts](bug-one-machines-clock.md) (fixed): clocks and notes count by machine.
 - [Adds expired on a machine that started with a slow clock](bug-slow-clock-at-a-start.md) (fixed): they get a birth that no earlier deadline is for.
 - [Two empty volumes had a renewed cart destroyed](bug-empty-volumes-destroy-a-renewal.md) (fixed): the sweep waits for disks that go together.

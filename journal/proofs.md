@@ -62,7 +62,9 @@ Only the context knows which, so it must tell every set of *n* keys from every o
 That a context names sixteen is a choice, which keeps it short enough for a header.
 
 The entry also had the trigger "W disks are lost", which this does not cover, as an independent check by a model found. One add is enough there: a context leaves out a receipt that is on two disks, and could name it.
-That needs no proof, since nothing is promised of a write once all its disks are lost. The guarantees now say so of its retry too.
+That is no impossibility, but the limit of the first promise. A key is stored with its write, and lasts as long as that does. A retry is promised to count once through whatever is slow, down or cut off, and not through the loss of W disks.
+Below that it holds. A read that is not degraded finds each key that it shows on two disks, or puts it in its context, or first stores it on the owners. So one lost disk never frees a retry, even if the attempt was on no other: `a_retry_does_not_bring_back_a_removed_item_when_the_disk_with_the_first_record_is_lost`.
+To go further, every read of a cart with a recent keyed add would fetch those keys and carry them, and the proof above would still apply to the seventeenth.
 
 ### A retried checkout puts sold lines back
 
