@@ -3,7 +3,7 @@
 *2027-01-10. Status: fixed. Run and traced by a model that had written none of the code.*
 
 **Decision.** The list of wrong answers counts as empty only once [the search](../testing/features/README.md) has run in every mode on fresh seeds, and each finding is traced.
-Thirteen modes at `bb532c56` made about 940,000 requests. No add was lost but for the first row below.
+Fourteen modes at `bb532c56` made about a million requests. No add was lost but for the first row below.
 
 ## What it found
 
