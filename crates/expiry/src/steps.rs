@@ -38,6 +38,8 @@ pub(super) struct Step {
     ended: Row,
     /// One byte of the hash of each field that it ended, unless they are many or unknown. That is too little to tell a name by.
     fields: Vec<u8>,
+    /// Some of those dots had twins.
+    has_twins: bool,
     left: Row,
     /// The traces that came before it.
     known: Row,
@@ -127,11 +129,11 @@ impl<'a> Past<'a> {
             .steps
             .iter()
             .filter(|it| one.known.has_seen(it.0.dots()));
-        are_concurrent
-            && share_a_field
-            && !union(earlier.map(|it| it.1.ended.clone()))
-                .merge(&one.ended)
-                .covers(&other.ended)
+        let is_no_news = || {
+            let earlier = union(earlier.map(|it| it.1.ended.clone()));
+            !one.has_twins && earlier.merge(&one.ended).covers(&other.ended)
+        };
+        are_concurrent && share_a_field && !is_no_news()
     }
 
     /// The dots of the steps that must go to make room for one of so many bytes.
@@ -171,6 +173,7 @@ impl Step {
         });
         (!left.is_empty()).then(|| Self {
             fields: fields_of(&ended, copy),
+            has_twins: copy.aliased_spans().any(|it| ended.has_seen_any(it)),
             ended,
             left: Row::killing(left.spans().take(MOST_RUNS_LEFT)),
             known: copy.traces_of_removals(),
@@ -284,6 +287,7 @@ impl Tracing {
             return None;
         }
         let mut step = Step::of(before, &delta.hiding_moves(), self.ended.clone(), now)?;
+        step.has_twins |= self.step.as_ref().is_some_and(|it| it.has_twins);
         // An outline has no names.
         step.fields = (self.step.iter().flat_map(|it| it.fields.clone())).collect();
         (self.step.as_ref() != Some(&step)).then(|| step.at(self.trace.for_amendment()))
