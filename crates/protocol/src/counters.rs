@@ -138,6 +138,8 @@ counters! {
     single_use_actors,
     /// Merges that found two writes under the same dots, and kept both. Some machines have been put back to memory snapshots
     dot_collisions,
+    /// Sets and puts that such a revert may have lost, and that there was no room to keep until that was known
+    stranded_edits_dropped,
     /// Retries that took over the dots of an earlier attempt
     retries_recognised,
     /// Times that this node changed a row so that attempts with different dots count once, however many it found together

@@ -139,6 +139,7 @@ impl Kind {
             | Self::Alarm
             | Self::Unfollow
             | Self::Backfill
+            | Self::Reverted
             | Self::AskForReceipts
             | Self::Receipts
             | Self::Shared

@@ -60,6 +60,8 @@ pub(super) struct Writer {
     /// An object's new version.
     value: Option<Bytes>,
     value_hash: Option<u32>,
+    /// One of the versions that a put replaces.
+    forebear: Option<Dot>,
     pub context: Option<Context>,
     /// Its client read the cart at some time, perhaps before a merge. A clear needs no sparing, and repeats removals that must get none.
     may_follow_a_merge: bool,
@@ -186,6 +188,9 @@ impl Writer {
         writer.request = request.filter(|_| writer.needs_dots());
         writer.value_hash =
             (value.as_ref()).map(|it| crate::store::hash_of_value(&local.settings.layout, it));
+        writer.forebear = (writer.context.as_ref())
+            .filter(|_| value.is_some() && local.settings.level >= Level::V13)
+            .and_then(|it| it.dots().live_dots(Dot::FIRST).next());
         (writer.report, writer.needs_numbers, writer.value) = (report, needs_numbers, value);
         let w = w.unwrap_or(local.settings.w);
         let destination = Destination {
@@ -247,6 +252,7 @@ impl Writer {
             plan,
             value: None,
             value_hash: None,
+            forebear: None,
             context,
             may_follow_a_merge: false,
             may_outrun_its_cause: false,
@@ -490,7 +496,9 @@ impl Writer {
             .take(stamped, &mut self.plan, context, &allocation);
         self.delta = self.stamping.delta(&self.plan, context, &allocation);
         if let Some((hash, dot)) = self.value_hash.zip(allocation.spans.first()) {
-            self.delta = self.delta.merge(&Row::version(*dot, hash));
+            self.delta = self
+                .delta
+                .merge(&Row::version_replacing(*dot, hash, self.forebear));
         }
         if let Some(renewing) = &mut self.renewing {
             renewing.take_dot(&self.delta, &allocation, self.stamping.stamp());

@@ -52,8 +52,8 @@ impl Node {
 
     pub(super) fn advance_repair(&mut self, is_beat: bool) {
         let local = &mut self.local;
-        for load in self.repair.loads() {
-            merge(local, load);
+        for (source, load) in self.repair.loads() {
+            merge(local, source, load);
         }
         in_turn(local, |turn| {
             for (peer, order) in self.background.take_orders() {
@@ -97,6 +97,7 @@ fn note_handover(local: &mut Local, repair: &Repair) {
 
 fn merge(
     local: &mut Local,
+    source: NodeId,
     Load {
         rows,
         vacancy,
@@ -111,6 +112,9 @@ fn merge(
         let mut outcome = Ok(());
         rows.retain(|(parcel, row)| {
             let kept = local.turn().keep(parcel, row).map(|merged| {
+                for it in merged.set_aside.iter().filter(|it| it.was_stored) {
+                    local.store.note_lack(it.edit, source);
+                }
                 local.counters.rows_fetched += 1;
                 local.counters.receipts_fetched += parcel.receipts.values().len() as u64;
                 local.counters.rows_mended += u64::from(merged.changed);

@@ -3,15 +3,17 @@
 use std::ops::ControlFlow;
 
 use cartwheel_causal::{Dot, Dots};
-use cartwheel_ring::{KeyHash, Partition};
+use cartwheel_ring::{KeyHash, NodeId, Partition};
 
 use smallvec::SmallVec;
 
 use super::Turn;
 use super::items::{List, News, Pull, Rows, Want};
 use crate::Map;
+use crate::steps::Steps;
 use crate::store::{
-    Commit, Digest, HashRange, LOAD_BYTES, LargeRows, RowId, Store, StoreUnavailable, read_all,
+    Commit, Digest, Fork, HashRange, LOAD_BYTES, LargeRows, RowId, Store, StoreUnavailable,
+    read_all,
 };
 
 /// What a key and its digest take on the wire.
@@ -25,7 +27,7 @@ const BYTES_PER_SEEK: usize = 4 << 10;
 /// A hint with more causes than this in a page takes fewer bytes to fetch than to list.
 const MAX_CAUSES: usize = 6;
 
-pub(super) fn news(turn: &mut Turn, pull: &Pull) -> Result<News, StoreUnavailable> {
+pub(super) fn news(turn: &mut Turn, puller: NodeId, pull: &Pull) -> Result<News, StoreUnavailable> {
     let (store, partitions) = (&mut *turn.store, turn.layout.partitions);
     let are_known = read_all(pull.cursors.iter().map(|(it, _)| store.has_commit(*it)))?;
     let (mut since, mut unknown) = (vec![u64::MAX; partitions.into()], Vec::new());
@@ -36,6 +38,7 @@ pub(super) fn news(turn: &mut Turn, pull: &Pull) -> Result<News, StoreUnavailabl
             false => unknown.push((*commit, steps.clone())),
         }
     }
+    note_forks(store, puller, &unknown)?;
     let oldest = since.iter().copied().min().unwrap_or(u64::MAX);
     let (mut rows, mut entries) = (Map::default(), Vec::new());
     let (mut through, mut read) = (store.head(), 0);
@@ -73,6 +76,23 @@ pub(super) fn news(turn: &mut Turn, pull: &Pull) -> Result<News, StoreUnavailabl
         is_last: through == store.head(),
         rest: None,
     })
+}
+
+/// Takes note of what the cursors that the log does not have show of its past.
+fn note_forks(
+    store: &mut Store,
+    puller: NodeId,
+    unknown: &[(Commit, Steps)],
+) -> Result<(), StoreUnavailable> {
+    let forks = read_all(unknown.iter().map(|(cursor, _)| store.fork_at(*cursor)))?;
+    for (mut fork, (_, steps)) in forks.into_iter().zip(unknown) {
+        if let Some(Fork::Short(listed)) = &mut fork {
+            let named = Vec::from_iter(steps.partitions());
+            listed.retain(|(row, _)| named.binary_search(&row.partition).is_ok());
+        }
+        store.stranded.forks.extend(fork.map(|it| (puller, it)));
+    }
+    Ok(())
 }
 
 /// The deltas that make up all these changes to one row, if they are known and few.

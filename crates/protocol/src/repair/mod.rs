@@ -287,10 +287,11 @@ impl Repair {
     }
 
     /// The rows that have come, by source. No cursor passes one until it has been taken out.
-    pub fn loads(&mut self) -> impl Iterator<Item = &mut Load> {
-        let all = self.peers.values_mut().flat_map(|it| it.puller.loads());
+    pub fn loads(&mut self) -> impl Iterator<Item = (NodeId, &mut Load)> {
+        let all =
+            (self.peers.iter_mut()).flat_map(|(id, it)| it.puller.loads().map(|it| (*id, it)));
         all.chain(self.walks.loads())
-            .filter(|load| !load.rows.is_empty())
+            .filter(|(_, load)| !load.rows.is_empty())
     }
 
     /// Does whatever can be done now. Call it at each beat, and while it [is busy](Self::is_busy) at each tick and read.
@@ -500,9 +501,8 @@ impl Peer {
                 return true;
             }
             let answer = turn.attempt(hold, |turn| match question {
-                Question::Pull(pull) => {
-                    answers::news(turn, pull).map(|news| RepairItem::News(*id, news))
-                }
+                Question::Pull(pull) => answers::news(turn, self.line.peer, pull)
+                    .map(|news| RepairItem::News(*id, news)),
                 Question::List(list) => {
                     answers::list(turn, list).map(|news| RepairItem::News(*id, news))
                 }

@@ -108,8 +108,8 @@ impl Walks {
         self.sources.get(&peer).is_some_and(|it| it.is_stalled)
     }
 
-    pub fn loads(&mut self) -> impl Iterator<Item = &mut Load> {
-        self.begun.values_mut().filter_map(Walk::next_slice)
+    pub fn loads(&mut self) -> impl Iterator<Item = (NodeId, &mut Load)> {
+        (self.begun.values_mut()).filter_map(|it| Some((it.peer, it.next_slice()?)))
     }
 
     pub fn has_slice_ready(&self) -> bool {

@@ -97,6 +97,8 @@ pub(crate) enum Item {
     AddsAnswered(Partition, Time),
     /// "Send me your [`State`], if I lack it."
     ShowState,
+    /// "I have been put back to a memory snapshot, or may have been."
+    Reverted(super::reverts::RevertSign),
 }
 
 /// The sender gives no more turns in a partition, and the writes that it gave any are saved.

@@ -40,6 +40,9 @@ impl Turn<'_> {
         let merged =
             self.store
                 .merge_at(self.settings.level, parcel, paired.as_ref().unwrap_or(row))?;
+        for it in merged.set_aside.iter().filter(|it| !it.was_stored) {
+            self.store.note_lack(it.edit, self.me);
+        }
         self.counters.dot_collisions += u64::from(merged.had_collision);
         self.partitions.note_rows(self.partition_of(&parcel.key));
         Ok(merged)

@@ -23,6 +23,7 @@ mod peers;
 mod poll;
 mod read;
 mod replica;
+mod reverts;
 mod route;
 mod scope;
 mod turn;
@@ -34,7 +35,7 @@ use cartwheel_ring::{Key, NodeId};
 
 pub(crate) use self::errand::{Errand, Untaken};
 use self::holdings::Holdings;
-use self::home::{Batches, Handing, Numbering, Orphans, Saving, Step, Turns};
+use self::home::{Batches, Handing, Numbering, Saving, Step, Turns};
 pub(crate) use self::inspection::Inspection;
 pub(crate) use self::items::*;
 pub(crate) use self::keepers::{Handover, Keepers, Unanswered};
@@ -43,6 +44,7 @@ pub(crate) use self::peers::{Duty, Holder, Life, Peers, Standing, Waiter};
 pub(crate) use self::poll::{Outlook, Poll};
 pub(crate) use self::read::{Cause, Reading, Repair, quorum};
 use self::replica::Replica;
+use self::reverts::{RevertSign, Reverts};
 pub(crate) use self::turn::Turn;
 pub(crate) use self::wake::Wake;
 use crate::message::Id;
@@ -56,7 +58,7 @@ pub(crate) struct Serve {
     numbering: Numbering,
     batches: Batches,
     saving: Saving,
-    orphans: Orphans,
+    reverts: Reverts,
     replica: Replica,
     holdings: Holdings,
 }
@@ -109,6 +111,7 @@ impl Serve {
             Item::HandOver(partition, changed) => {
                 (self.handing).ask(turn, &mut self.turns, from, partition, changed)
             }
+            Item::Reverted(sign) => self.reverts.hear(turn.now, sign, false),
             Item::ShowState => turn.peers.show_state(from),
             Item::HandedOver(word) => turn.hear_of_handover(from, &word),
             Item::AreAddsAnswered(partition, last) => {
@@ -127,7 +130,6 @@ impl Serve {
                     Reply::Copy(news) => self.saving.hear(turn, from, tag, news),
                     Reply::Present { .. } | Reply::Synced => {}
                     reply => {
-                        let reply = self.orphans.hear(turn, from, tag, reply)?;
                         let Some(saved) = self.batches.pass_on(turn, (from, tag), &reply) else {
                             return Some((tag, reply));
                         };
@@ -230,7 +232,6 @@ impl Serve {
             .end_turn(turn, &mut self.saving, &mut self.numbering);
         self.handing.end_turn(turn, &mut self.saving);
         self.numbering.end_turn(turn);
-        self.orphans.advance(turn, false);
         self.holdings.announce(turn);
         turn.peers.sweep(turn.view.present());
     }
@@ -252,7 +253,7 @@ impl Serve {
         self.holdings.beat(turn);
         turn.peers.keepers.forget(turn.now);
         self.handing.forget(turn.now);
-        self.orphans.advance(turn, true);
+        self.reverts.beat(turn);
     }
 
     pub fn note_pause(&mut self, now: Time, paused_for: Duration) {
@@ -271,8 +272,12 @@ impl Serve {
 
     /// Stops saving. The entries must be able to tell, by the end of their sessions.
     pub fn forget_writes(&mut self) {
-        (self.turns, self.batches) = Default::default();
-        (self.orphans).adopt(std::mem::take(&mut self.saving).into_unsaved());
+        (self.turns, self.batches, self.saving) = Default::default();
+    }
+
+    /// This node has found that it was put back to a memory snapshot.
+    pub fn note_revert(&mut self, now: Time) {
+        self.reverts.hear(now, RevertSign::Proof, true);
     }
 
     /// The keys whose copies here have been found full of gaps.

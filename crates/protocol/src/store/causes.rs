@@ -21,7 +21,7 @@ const GENERATION: usize = 28_000;
 pub(super) struct Causes {
     /// One for each change in the batch that is filling.
     filling: Vec<(RowId, Option<Digest>)>,
-    /// By the name of a commit. A row is left out unless each of its changes in that batch has a cause.
+    /// By the place of a commit. A row is left out unless each of its changes in that batch has a cause.
     logged: Lately<(u64, RowId), SmallVec<[Digest; 2]>>,
     /// With the batch that was filling.
     merged: Lately<Digest, u64>,
@@ -55,13 +55,14 @@ impl Causes {
         self.filling.push((row, None));
     }
 
-    /// The batch that was filling has been logged under this name.
-    pub fn commit(&mut self, name: u64) {
+    /// The batch that was filling has been logged, with each row in the commit at that place.
+    pub fn commit(&mut self, place_of: impl Fn(RowId) -> u64) {
         if self.filling.iter().any(|(_, cause)| cause.is_some()) {
             self.filling.sort_unstable();
             for changes in self.filling.chunk_by(|a, b| a.0 == b.0) {
                 if let Some(causes) = changes.iter().map(|(_, cause)| *cause).collect() {
-                    self.logged.insert((name, changes[0].0), causes);
+                    let row = changes[0].0;
+                    self.logged.insert((place_of(row), row), causes);
                 }
             }
         }
@@ -91,7 +92,7 @@ impl Store {
     pub fn causes(&self, commit: Commit, row: RowId) -> Option<&[Digest]> {
         self.causes
             .logged
-            .get(&(commit.name, row))
+            .get(&(commit.place, row))
             .map(|it| &it[..])
     }
 

@@ -2,7 +2,8 @@
 //!
 //! Each batch that changes rows also appends to the log, so the two cannot part and the log needs no sync of its own. An entry
 //! is a **commit**. Its place says how many bytes came before it, and its name is random. A disk that is put back to an older
-//! copy uses the same places again, but never the same names.
+//! copy uses the same places again, but never the same names. The upper half of a name is the same for all of a **life** of the log,
+//! from one opening of its disk to the next. So a life that has two commits at one place has been reverted to a memory snapshot.
 //!
 //! What every peer has pulled is dropped, so a healthy node's log is short, and seldom reaches a table. Otherwise it is cut to a bound.
 //!
@@ -37,12 +38,29 @@ const MOST_BYTES: u64 = 4 << 30;
 const TRIM_BYTES: u64 = 8 << 20;
 /// A few seconds of a busy node's changes.
 const RECENT_DIGESTS: usize = 28_000;
+/// So much of the end of a life is listed in a [`Fork`], which is some 1,500 changes.
+const FORK_BYTES: u64 = 32 << 10;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Commit {
     pub place: u64,
     #[serde(with = "postcard::fixint::le")]
     pub(super) name: u64,
+}
+
+impl Commit {
+    fn life(self) -> u32 {
+        (self.name >> 32) as u32
+    }
+}
+
+/// What a cursor that the log does not have shows of the log's past.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Fork {
+    /// The cursor's life has gone on without it.
+    Reverted,
+    /// That life ends before the cursor here, with these changes. The disk is an old copy, or was reverted and then restarted.
+    Short(Vec<(RowId, Digest)>),
 }
 
 /// A key, as the disk knows it.
@@ -58,6 +76,9 @@ pub(super) struct ChangeLog {
     start: u64,
     end: u64,
     trimmed_at: u64,
+    /// The present life, once it has a commit, and where it begins.
+    life: Option<u32>,
+    opened_at: u64,
     /// The last commit to be left with only its name.
     emptied: Option<u64>,
     /// The last commit that is synced, and the last that has been made.
@@ -65,6 +86,7 @@ pub(super) struct ChangeLog {
     last: Option<Commit>,
     filling: Vec<(RowId, Digest)>,
     in_flight: Vec<(RowId, Digest)>,
+    in_flight_from: u64,
     changed: BTreeSet<Partition>,
     /// The digests that rows have lately had, in two generations, each with its batch.
     recent: [Map<Digest, u64>; 2],
@@ -93,7 +115,10 @@ impl ChangeLog {
         self.in_flight.reverse();
         self.in_flight.sort_by_key(|(row, _)| *row);
         self.in_flight.dedup_by_key(|(row, _)| *row);
-        let (name, nothing) = (fresh(), self.in_flight.is_empty().then_some(&[][..]));
+        let (drawn, nothing) = (fresh(), self.in_flight.is_empty().then_some(&[][..]));
+        let life = *self.life.get_or_insert((drawn >> 32) as u32);
+        let name = u64::from(life) << 32 | u64::from(drawn as u32);
+        self.in_flight_from = self.end;
         for changes in self.in_flight.chunks(CHANGES_PER_COMMIT).chain(nothing) {
             let bytes = HEADER_BYTES + CHANGE_BYTES * changes.len();
             let mut value = Vec::with_capacity(bytes);
@@ -109,6 +134,12 @@ impl ChangeLog {
             self.last = Some(Commit { place, name });
             self.end += bytes as u64;
         }
+    }
+
+    /// The place of the commit that lists a row of the batch in flight.
+    pub fn place_in_flight(&self, row: RowId) -> u64 {
+        let earlier = self.in_flight.partition_point(|it| it.0 < row) / CHANGES_PER_COMMIT;
+        self.in_flight_from + (earlier * (HEADER_BYTES + CHANGE_BYTES * CHANGES_PER_COMMIT)) as u64
     }
 
     pub fn last_name(&self) -> u64 {
@@ -172,7 +203,7 @@ impl Store {
             }
             from = log.end.midpoint(beyond);
         }
-        self.changes.last = self.changes.head;
+        (self.changes.last, self.changes.opened_at) = (self.changes.head, self.changes.end);
         Ok(())
     }
 
@@ -237,6 +268,31 @@ impl Store {
             }
             head => Ok(head == Some(commit)),
         }
+    }
+
+    /// For a cursor that the log does not [have](Self::has_commit).
+    pub fn fork_at(&mut self, cursor: Commit) -> Result<Option<Fork>, StoreUnavailable> {
+        let log = &self.changes;
+        if cursor.place < log.start || log.life == Some(cursor.life()) {
+            return Ok((cursor.place >= log.start).then_some(Fork::Reverted));
+        }
+        let (opened_at, end) = (log.opened_at, cursor.place.min(log.opened_at));
+        let (from, mut listed, mut is_passed) = (end.saturating_sub(FORK_BYTES), Vec::new(), false);
+        self.scan_commits(from.max(log.start), |commit, changes| {
+            // A salvaged disk may still have its old log.
+            if commit.life() == cursor.life() && commit.place < opened_at {
+                is_passed = commit.place >= cursor.place;
+                listed.extend(changes);
+            }
+            match commit.place < end {
+                true => ControlFlow::Continue(()),
+                false => ControlFlow::Break(()),
+            }
+        })?;
+        Ok(match is_passed {
+            true => Some(Fork::Reverted),
+            false => (!listed.is_empty()).then_some(Fork::Short(listed)),
+        })
     }
 
     /// Visits the commits from a place on. It may end before the head, or go on to one that is not synced.

@@ -1,6 +1,7 @@
 //! Every entry on the disk. Numbers in keys are big-endian, so that they sort.
 //!
 //! ```text
+//! '!'                                          1, for some hours after this node has proved a revert to a memory snapshot
 //! 'a'                                          1, until the leaves that an audit grew are all stored
 //! 'b'                                          the extent of the change feed's entries, while it has a reader
 //! 'b' 0xfe stretch time number                 a change that a leaver has passed on to the feed; old ones have no stretch
@@ -23,6 +24,7 @@
 //! 'v' partition:2 hash:12 dot:16               the value of one object version
 //! 'w' partition:2                              that this copy is whole, or whose holes it waits for
 //! 'x' generation:4 partition:2 hash:12 dot:16  a key's consecutive receipts, from that one on
+//! 'y' digest:8                                 an edit that a merge has stranded
 //! 'z'                                          the previous owners of the partitions that are moving in
 //! ```
 //!
@@ -39,6 +41,7 @@ use cartwheel_ring::{Key, Layout, NodeId, Partition};
 
 use crate::idempotency::IdempotencyId;
 
+pub const REVERTED: &[u8] = b"!";
 pub const AUDITING: &[u8] = b"a";
 pub const FEED: u8 = b'b';
 pub const COMMITS: u8 = b'c';
@@ -60,6 +63,7 @@ pub const TENURES: u8 = b't';
 pub const VALUES: u8 = b'v';
 pub const COPY_NOTES: u8 = b'w';
 pub const RECEIPTS: u8 = b'x';
+pub const STRANDED: u8 = b'y';
 pub const HERITAGE: &[u8] = b"z";
 
 pub const OLD_RECORDS: u8 = b'i';
@@ -81,6 +85,10 @@ pub fn row(cluster: &Layout, key: &Key) -> Bytes {
             &cluster.hash_of(key),
         ],
     )
+}
+
+pub fn stranded(id: super::Digest) -> Bytes {
+    join(STRANDED, &[&id.0.to_be_bytes()])
 }
 
 /// The value of a row's entry: the length of the key, the key, and the encoded row. A nameless key takes no bytes.

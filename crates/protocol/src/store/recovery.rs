@@ -132,6 +132,7 @@ impl Store {
         self.restore_changes(is_salvaged)?;
         self.restore_cursors(is_salvaged)?;
         self.restore_feed(is_salvaged)?;
+        self.restore_stranded()?;
 
         let mut members = Members::default();
         self.staging.scan_all(layout::MEMBERS, |_, record| {

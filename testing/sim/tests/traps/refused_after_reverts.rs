@@ -1,4 +1,4 @@
-//! A home that finds itself reverted keeps the writes that only it has merged. Their dots may be dead elsewhere.
+//! An edit after a revert has the dot of a forgotten write, which has been removed. It must not just take away what it replaced.
 
 use cartwheel_checker::{Change, Write};
 use cartwheel_sim::{Cluster, Revert, add, cart, millis, object, put, remove, seconds, set};

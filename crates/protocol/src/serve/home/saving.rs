@@ -21,7 +21,6 @@ use crate::serve::{
     CopyNews, Delta, Done, Duty, Findings, Outcome, Reply, Request, Save, Standing, Store, Stored,
     Tag, ToReplica, Turn, Waiter, Wake,
 };
-use crate::store::Parcel;
 use crate::timing::serve::{PROBE_PAUSE, STAND_INS_PATIENCE};
 use crate::timing::write::MICROS_PER_BYTE;
 use crate::{Level, Map, Reads, Time, tally};
@@ -379,12 +378,6 @@ impl Saving {
 
     pub fn is_unsaved(&self, write: Id) -> bool {
         self.writes.get(&write).is_some_and(|it| it.entry.is_some())
-    }
-
-    /// The deltas that have yet to be saved.
-    pub fn into_unsaved(self) -> impl Iterator<Item = (Id, Parcel)> {
-        let unsaved = self.writes.into_iter().filter(|(_, it)| it.entry.is_some());
-        unsaved.map(|(id, it)| (id, it.delta.parcel))
     }
 
     pub fn len(&self) -> usize {

@@ -68,6 +68,8 @@ pub(crate) struct Reading {
     tips: Option<Tips>,
     /// The merge of their rows.
     merged: Option<Arc<Row>>,
+    /// The last of them may have stranded an edit.
+    may_strand: bool,
     /// The copies that are not fit to answer, if the read will make do with any.
     unfit: Vec<Row>,
     /// The best of those.
@@ -131,6 +133,7 @@ impl Reading {
             own: None,
             tips: None,
             merged: None,
+            may_strand: false,
             unfit: Vec::new(),
             unfit_source: Source::Fragments,
             too_large: None,
@@ -321,6 +324,10 @@ impl Reading {
             Some(earlier) => (earlier.copy, earlier.hints) = (copy.or(earlier.copy), hints),
             None => self.answered.push(Answered { node, copy, hints }),
         }
+        if std::mem::take(&mut self.may_strand) {
+            let shown = |it: &Answered| Some((it.node, &self.copies[it.copy.or(it.hints)?]));
+            turn.set_aside_stranded(&self.read.key, self.answered.iter().filter_map(shown));
+        }
     }
 
     /// Takes note of a vote, and of the other owners that stand behind it, by having lately taken its sender for a member, or by a lease.
@@ -337,6 +344,7 @@ impl Reading {
             return Some(known);
         }
         let row = Row::decode(&page.row).ok()?;
+        self.may_strand = self.merged.as_ref().is_some_and(|it| it.may_strand(&row));
         self.merged = Some(Arc::new(match &self.merged {
             Some(merged) => merged.merge(&row),
             None => row,

@@ -3,7 +3,7 @@
 
 use cartwheel_sim::{Revert, add, cart, remove, seconds, set};
 
-use super::{A, add_alone, answer_to, at_snapshot, in_the_end, on_every_owner, only_member};
+use super::{A, C, add_alone, answer_to, at_snapshot, in_the_end, on_every_owner, only_member};
 use crate::cart_bound_for;
 use crate::collisions::{
     after_a_removal_with_a_read_from_before_a_revert, renewed_around_a_revert,
@@ -58,17 +58,20 @@ fn a_removal_whose_read_is_from_before_a_revert_takes_the_item_that_it_saw() {
     assert_eq!(cart, "1 pen, 1 tv", "a removal leaves the item that it saw");
 }
 
-/// The reverted nodes are a quorum, and its dot is that of a mug which has been removed. C's copy could tell, since it still has the pen.
+/// C has pulled nothing since the snapshot, and has restarted. So no node has any sign of the revert.
 #[test]
 #[should_panic = "a saved set is lost"]
-fn a_set_that_reverted_nodes_save_under_a_removed_dot_keeps_its_line() {
+fn a_set_keeps_its_line_although_no_node_can_learn_of_its_revert() {
     let key = cart("k");
     let mut cluster = at_snapshot(&key, 1);
+    cluster.hold(|item| item.is_background());
     cluster.save(A, &key, on_every_owner("mug"));
     let read = cluster.read(A, &key);
     cluster.save(A, &key, remove(read, "mug"));
     revert_with_the_witness(&mut cluster, || at_snapshot(&key, 1));
-    cluster.isolate(&[2]);
+    cluster.take_held();
+    cluster.release();
+    cluster.isolate(&[C]);
     let read = cluster.read(A, &key);
     cluster.save(A, &key, set(read, "pen", 5));
     let cart = in_the_end(&mut cluster, &key);

@@ -1,0 +1,208 @@
+//! Reverted nodes save an edit under the dot of a forgotten write, which has been removed. The edit must keep its line, and
+//! nothing may come back without a revert.
+
+use cartwheel_checker::{Change, OperationId, Read, Write};
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Kind, add, cart, millis, object, put, remove, seconds, set};
+
+use crate::collisions::{revert_with_the_witness, snapshot_after};
+use crate::known_issues::{A, B, C};
+use crate::unseen_reverts::{at_snapshot, in_the_end, on_every_owner};
+
+/// A and B have forgotten a mug, and its removal.
+fn reverted(key: &Key) -> Cluster {
+    let mut cluster = at_snapshot(key, 1);
+    cluster.save(A, key, on_every_owner("mug"));
+    let read = cluster.read(A, key);
+    cluster.save(A, key, remove(read, "mug"));
+    revert_with_the_witness(&mut cluster, || at_snapshot(key, 1));
+    cluster
+}
+
+/// They are cut off from C, and save a set of the pens under the mug's dot.
+fn strand_a_set(cluster: &mut Cluster, key: &Key) {
+    cluster.isolate(&[C]);
+    let read = cluster.read(A, key);
+    cluster.save(A, key, set(read, "pen", 5));
+}
+
+fn with_a_stranded_set(key: &Key) -> Cluster {
+    let mut cluster = reverted(key);
+    strand_a_set(&mut cluster, key);
+    cluster
+}
+
+fn assert_keeps_its_line(cluster: &mut Cluster, key: &Key) {
+    assert_eq!(in_the_end(cluster, key), "5 pen", "a saved set is lost");
+}
+
+#[test]
+fn a_set_that_reverted_nodes_save_under_a_removed_dot_keeps_its_line() {
+    let key = cart("k");
+    // After a short cut, the set's delta is the first to reach C.
+    for cut in [0, 60].map(seconds) {
+        let mut cluster = with_a_stranded_set(&key);
+        cluster.run_for(cut);
+        assert_keeps_its_line(&mut cluster, &key);
+    }
+}
+
+/// Their logs end before C's cursors, as those of old disks would.
+#[test]
+fn a_set_keeps_its_line_although_the_reverted_nodes_restart_before_they_find_out() {
+    let key = cart("k");
+    let mut cluster = with_a_stranded_set(&key);
+    [A, B].into_iter().for_each(|host| cluster.restart(host));
+    assert_keeps_its_line(&mut cluster, &key);
+}
+
+/// By then their logs have gone past C's cursors. They then change the cart, so that it is in neither log's earlier life.
+#[test]
+fn a_set_keeps_its_line_although_the_reverted_nodes_restart_much_later() {
+    let key = cart("k");
+    let mut cluster = with_a_stranded_set(&key);
+    for number in 0..10 {
+        cluster.save(A, &cart(&format!("other {number}")), add("hat", 1));
+    }
+    [A, B].into_iter().for_each(|host| cluster.restart(host));
+    cluster.run_for(seconds(5));
+    cluster.save(A, &key, add("hat", 1));
+    let cart = in_the_end(&mut cluster, &key);
+    assert_eq!(cart, "1 hat, 5 pen", "a saved set is lost");
+}
+
+#[test]
+fn a_set_keeps_its_line_although_a_read_is_the_first_to_merge_the_two_histories() {
+    let key = cart("k");
+    let mut cluster = reverted(&key);
+    // C comes to vote.
+    cluster.hold_if_any(|item| item.answers_pull() && item.from == C);
+    cluster.run_for(seconds(4));
+    strand_a_set(&mut cluster, &key);
+    cluster.run_for(seconds(5));
+    cluster.hold(|item| item.answers_pull() || item.perhaps().carries_write());
+    cluster.mend_all();
+    cluster.run_for(seconds(3));
+    let every_owner = Read {
+        r: 3,
+        ..Read::default()
+    };
+    cluster.read_with(A, &key, every_owner);
+    cluster.run_for(seconds(1));
+    assert!(cluster.counters().get("read_repairs") > 0);
+    cluster.release();
+    assert_keeps_its_line(&mut cluster, &key);
+}
+
+/// Only C has met both histories, and it restarts before any proof has reached it.
+#[test]
+fn a_set_keeps_its_line_although_the_node_that_set_it_aside_restarts() {
+    let key = cart("k");
+    let mut cluster = with_a_stranded_set(&key);
+    cluster.hold(|item| {
+        (item.to != C && item.perhaps().answers_pull()) || (item.to == C && item.is(Kind::Reverted))
+    });
+    cluster.mend_all();
+    assert!(cluster.run_until(seconds(30), |it| !it.stored(C, &key).has_line(b"pen")));
+    cluster.run_for(millis(100));
+    cluster.restart(C);
+    cluster.release();
+    assert_keeps_its_line(&mut cluster, &key);
+}
+
+/// The forgotten write is a sibling, which has been replaced.
+#[test]
+fn a_put_that_reverted_nodes_save_under_a_removed_dot_is_kept() {
+    for do_they_restart in [false, true] {
+        let key = object("k");
+        let snapshot = || {
+            snapshot_after(|cluster| {
+                let nothing = cluster.read(A, &key);
+                cluster.save(A, &key, put(Some(nothing), "first"));
+            })
+        };
+        let mut cluster = snapshot();
+        let nothing = cluster.read(A, &object("k")) - 2;
+        let sibling = cluster.save(A, &key, put(Some(nothing), "sibling"));
+        cluster.save(C, &key, put(Some(sibling), "later"));
+        revert_with_the_witness(&mut cluster, snapshot);
+        cluster.isolate(&[C]);
+        let read = cluster.read(A, &key);
+        cluster.save(A, &key, put(Some(read), "second"));
+        if do_they_restart {
+            [A, B].into_iter().for_each(|host| cluster.restart(host));
+        }
+        let versions = in_the_end(&mut cluster, &key);
+        assert_eq!(versions, "1 later, 1 second", "a saved put is lost");
+    }
+}
+
+fn deletion(context: OperationId) -> Write {
+    Write {
+        w: 1,
+        changes: vec![Change::Delete],
+        ..put(Some(context), "")
+    }
+}
+
+fn put_everywhere(
+    cluster: &mut Cluster,
+    key: &Key,
+    context: OperationId,
+    value: &str,
+) -> OperationId {
+    let everywhere = Write {
+        w: 3,
+        ..put(Some(context), value)
+    };
+    cluster.save(A, key, everywhere)
+}
+
+/// Each copy then has one live that the other has dead, as a stranded put would leave them.
+#[test]
+fn siblings_that_are_deleted_on_two_sides_of_a_split_stay_so_after_a_revert() {
+    let key = object("other");
+    let mut cluster = with_a_stranded_set(&cart("k"));
+    assert_keeps_its_line(&mut cluster, &cart("k"));
+    let nothing = cluster.read(A, &key);
+    let siblings = ["first", "second"].map(|it| put_everywhere(&mut cluster, &key, nothing, it));
+    cluster.isolate(&[C]);
+    cluster.run_for(seconds(15));
+    cluster.save(A, &key, deletion(siblings[0]));
+    cluster.save(C, &key, deletion(siblings[1]));
+    cluster.run_for(seconds(60));
+    let versions = in_the_end(&mut cluster, &key);
+    assert_eq!(versions, "nothing", "a deleted version is back");
+}
+
+/// The delete's context leaves out the dead dots, which are many. So it leaves the first version on C's old disk, and the second
+/// looks stranded.
+#[test]
+fn a_deleted_version_stays_so_although_it_looks_stranded_beside_an_old_disk() {
+    let key = object("k");
+    let mut cluster = at_snapshot(&cart("other"), 1);
+    let nothing = cluster.read(A, &key);
+    let first = put_everywhere(&mut cluster, &key, nothing, "first");
+    cluster.run_for(seconds(2));
+    let old_disk = cluster.snapshot(C);
+    for number in 0..80 {
+        let sibling = put_everywhere(&mut cluster, &key, nothing, &number.to_string());
+        if number % 2 == 1 {
+            cluster.save(A, &key, deletion(sibling));
+        }
+    }
+    put_everywhere(&mut cluster, &key, first, "second");
+    cluster.run_for(seconds(5));
+    let read = cluster.read(A, &key);
+    cluster.isolate(&[C]);
+    cluster.roll_back(old_disk);
+    cluster.start(C);
+    cluster.run_for(seconds(15));
+    cluster.save(C, &key, deletion(read));
+    cluster.run_for(seconds(60));
+    assert!(cluster.stored(C, &key).has_contents());
+    in_the_end(&mut cluster, &key);
+    cluster.run_for(seconds(60));
+    let versions = in_the_end(&mut cluster, &key);
+    assert_eq!(versions, "nothing", "a deleted version is back");
+}
