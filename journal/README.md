@@ -371,6 +371,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [No lease without a timekeeper](no-lease-without-a-timekeeper.md): a data center's only machine reads by quorum. [A patch](no-lease-without-a-timekeeper.patch) that waits every lease out took writes past 2 s.
 - [Leases at the home](leases-at-the-home.md): every write waits out the leases that lack it, and the next has a late holder's revoked. Also hurried looks.
 - [Four losses after a revert that no proof excused](reverts-that-can-be-mended.md): a refused edit, a twin, a decrement and a put in a pile are kept. A saved edit under a removed dot is not.
+- [An edit that a revert has stranded is set aside, and saved again on proof](stranded-edits.md): a peer's cursor proves a revert, even across restarts.
 - [A revert is told by the hypervisor](reverts-with-the-witness.md), where it can be. Puts with one dot are compared by value, and slow witnesses are waited for.
 - [Nobody votes on a copy with holes](holes.md), unless enough others are whole: lost tables are not shown as empty carts.
 - [A lone node still hid its holes](bug-lone-node-misses-lost-tables.md) (fixed for N = 1): a salvage knows which tables there should be, and a new owner does not catch up from holes.

@@ -93,6 +93,24 @@ Where somebody has, a store can do better, and after a pause of over 2 s [we do]
 *A write is repeated or refused.* A plain add lies unread in a socket at the snapshot. In one run it is then saved, and the machine is put back. In the other the machine only pauses. The add has no name, so its second making looks like another add.
 Any store either makes it in both runs, and counts it twice in the first, or in neither. The tests' writes had been read before the snapshot, or came after it. A store that named and remembered every write could get those two right, at 95 bytes each for three hours. An idempotency key buys just that.
 
+### A stranded edit
+
+Reverted nodes save a set under the dot of a removed write. [It is mended](stranded-edits.md) if some node learns of the revert, and a copy with the replaced value meets one with the set.
+
+*No copy has the replaced value any more.* Let the first run make *k* sets of one line and remove it, and the reverted run make set *p* again. A late copy of the first run's set must not count, and this one must. [That takes Ω(*k*) bits](bug-revert-loses-a-write.md#why-no-fix-is-complete).
+
+*The revert itself can be unknowable.* Let a node commit *k* times, and a peer hear of it all. In one history the node boots from a copy of its disk as of commit *p*. In the other it is reverted to just before *p*, makes that commit with fresh randomness, and crashes.
+The peer tells them apart only by knowing the randomness of *p*, for every *p*, unless the two commits differ in a way that its rows still show.
+
+*The rest is our choice.* That proof is about the revert, and not about the edit: a copy with the replaced value does show a difference. A store whose every removal ended all that its target had replaced could mend the edit with no sign of a revert.
+Our checkouts, expiry and short contexts do not, so we wait for a sign, and these cases give none or come too late:
+
+- No peer has pulled from the lost past, and either the peers that heard it or the reverted nodes have restarted. A store could note on disk what each message told it. `a_set_keeps_its_line_although_no_node_can_learn_of_its_revert` is this case.
+- The reverted nodes restart before their logs pass the peer's cursor. And each such cart then changes again before the heal, or is not among their last 1,500 changes, or first meets a copy other than that peer's.
+- The removal of the forgotten write reaches every copy of the edit as a bare delta, before any of them has met the replaced value.
+- The copies meet over ten minutes before the sign or two hours after it, or a node has set 16,384 edits aside.
+- A put replaced several versions, and the one that it names has gone too. Or a set has a later or concurrent one beside it that the other copy has not seen, and that may be what replaced the value.
+
 ### A disk from when its node was alone
 
 With that disk, no other seed and no message, the node has the inputs that it had as a cluster of one, which answers reads. Its note of W is no help: it has that too in a cluster of one that was restored from a backup.

@@ -1,6 +1,6 @@
 # Four losses after a revert that no proof excused
 
-*2027-01-09. Status: current.*
+*2027-01-09. Status: current, but for the refused set or put, which [a later mechanism](stranded-edits.md) now mends along with saved ones.*
 
 **Decision.** [Two proofs](bug-revert-loses-a-write.md#why-no-fix-is-complete) excuse like writes, replaced ones and older removals after a node is put back together with its witness. Four other cases had been listed with them, and are now mended. One more stays open.
 All were tried in the simulator alone.
@@ -48,4 +48,4 @@ A set or put whose dot is dead elsewhere is still lost if the reverted nodes sav
 The proofs do not cover this where another copy still has the replaced value, since that copy could tell.
 
 Every merge could make the test above, for each line. But it holds only if no kind of removal ever kills a write and leaves what that replaced, and merges, checkouts and expiry all end dots by name.
-One exception would bring removed lines back with no snapshot at all, so it was not built.
+One exception would bring removed lines back with no snapshot at all, so it was not built. It is now made, and [acted on only with proof of a revert](stranded-edits.md).

@@ -1,0 +1,49 @@
+# An edit that a revert has stranded is set aside, and saved again on proof
+
+*2027-01-10. Status: current.*
+
+**Decision.** A store or a read whose merge would lose both an edit and what it replaced puts the edit on disk, for ten minutes. It is saved under new dots if a member has proof, from the last two hours, of its own revert to a memory snapshot.
+A peer's cursor in the log of changed keys gives that proof even after restarts. This replaces [the mending of refused deltas](reverts-that-can-be-mended.md#a-refused-set-or-put).
+
+## The problem
+
+Two nodes are put back together, and save `set pen 5` under the dot of a mug that has been removed. The third owner has that dot dead and the old pen live. The merge has neither, so the line is empty.
+The first merge anywhere also destroys the evidence, since a store buries the traces of an empty line. That may be on any owner, or in a read that mends both.
+
+## How a revert is proved
+
+The upper half of a commit's name is now the same for one life of the log.
+
+| A peer's cursor is not in the log, and | Meaning |
+|---|---|
+| it is from the present life, or from one that this disk has beyond that place | A revert. No copy of a disk has two commits of one life at one place |
+| it lies past the end of its life | An old disk, or a revert and a restart. The node tells all members the digests of that life's last changes, which the peer must have merged if it is an old disk. An edit from one of them that the peer lacks is proof |
+| it is older than the log | Nothing |
+
+The channel's findings and the hypervisor's count as proof too. [The proofs](proofs.md#a-stranded-edit) list what is left, and which of that is forced.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Save the edit again in every such merge | Checkouts, expiry and contexts that leave out spent dots all end a write and leave what it replaced. `a_deleted_version_stays_so_although_it_looks_stranded_beside_an_old_disk` then revives a version with no snapshot |
+| Keep recent deltas at the home, and ask the owners on finding out | It costs every write, has a bound that an outage passes, and loses the race with the owners' pulls |
+| Test only on the reverted node, as it catches up | The other owner often merges first: in the story, the home's own late delta gets there before any pull |
+| Note in each row which deltas it has met | Sound with no proof, but each unused dot and each hint is an exception that the row must keep for good |
+| Derive an edit's dot from what it replaces | No test would be needed. But each edited line costs a hole and two more runs for each issuer, in every cart |
+| Take any unknown cursor for proof | Restored disks are common, and the first row then applies |
+
+Only the chosen one was built. A healthy merge pays one binary search for each run of the incoming row. A put that replaces something has up to five more bytes.
+
+## Wrong guesses
+
+- **That two rows can show which version a put replaced.** The first build took any version that was dead here and live there. Writers with contexts of their own cross like that in healthy runs, so one harmless revert brought replaced versions back:
+  in 1 of 1,500 random runs with reverts, and in a story of an independent attack. A put's label now has a hash of one dot that it replaced. No cart was set aside in 400 such runs.
+- **That a restart makes a revert look like an old disk in every way.** The cursor does, but the peer's rows need not.
+
+Proof is not tied to an edit. So for two hours after any revert, a removal by name that has reached only a copy without the edit can be undone by a second stale copy.
+The planted bug `a-delta-is-stranded-by-another-field` went, since its story's two copies no longer meet. A unit test has the rule.
+
+## On real processes
+
+Two nodes of three were put back together, memory and log, 0.9 s after their snapshots. They saved a set over HTTP and an `HSET` under the dots of removed lines, and were killed and started before the heal. Both lines were kept.
