@@ -22,7 +22,7 @@ use crate::emptied::is_line;
 use crate::labels::{Label, Labels};
 use crate::moves::among;
 use crate::row::{DEAD, Run, State};
-use crate::{Malformed, Row, TAKINGS_FIELD, Timestamp};
+use crate::{Lane, Malformed, Row, TAKINGS_FIELD, Timestamp};
 
 /// A field of this length or more is known by a hash of this length, so that a cart's context does not
 /// repeat its long names, and no shorter name can pass for a hash.
@@ -77,7 +77,12 @@ impl Context {
             ..*run
         };
         let labels = Labels::of_fields(fields.iter().map(|(name, _)| &name[..]));
-        let is_trace = |run: &Run| run.state == DEAD && run.span.lane.holds_traces();
+        let is_trace = |run: &Run| {
+            let lane = run.span.lane;
+            run.state == DEAD
+                && (lane.holds_traces()
+                    || [Lane::LAST_PLACE, Lane::SEQUENCE_BEGINS].contains(&lane))
+        };
         let runs = row.runs.iter().map(renumber).filter(|it| !is_trace(it));
         let row = Row::joining(labels, runs.collect());
         Self {

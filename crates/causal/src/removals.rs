@@ -49,6 +49,15 @@ impl Trace {
         Span { lane, start, end }
     }
 
+    pub fn actor(self) -> Actor {
+        self.0.lane.shadowed().unwrap_or(self.0.lane).actor()
+    }
+
+    /// How many its home has issued before it.
+    pub fn place_in_its_lane(self) -> u64 {
+        self.0.counter / DOTS
+    }
+
     pub fn dots(self) -> Span {
         self.part(0, DOTS)
     }
@@ -82,6 +91,19 @@ impl Row {
             ..it
         });
         Self::of_dead(&whole.filter(|it| it.is_valid()).collect())
+    }
+
+    /// How many traces it has. If they are one home's, and none is missing, this also gives that home's next.
+    pub fn count_traces(&self) -> (u64, Option<Trace>) {
+        let (mut count, mut next, mut is_alone) = (0, None, true);
+        for Span { lane, start, end } in self.spans_of_traces() {
+            let [first, bound] = [start, end].map(|it| it.div_ceil(DOTS));
+            if first < bound {
+                is_alone &= first == count && next.is_none_or(|it: Trace| it.0.lane == lane);
+                (count, next) = (count + bound - first, Some(Trace::of(lane, bound * DOTS)));
+            }
+        }
+        (count, next.filter(|_| is_alone))
     }
 
     pub fn has_traces_of_removals(&self) -> bool {

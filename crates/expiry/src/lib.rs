@@ -5,7 +5,7 @@
 //! - `stamping`: when a line was made, and which cart it joined. `amending`: what a write's replicas correct of that.
 //! - `timeline`, `spell`: which lines the records hide at a given time, and how a read then shows the cart.
 //! - `signs`: what a write records that a deadline may have missed. `footing`: what is then left of that deadline.
-//! - `steps`: what keeps such a deadline in force when its first lines have gone.
+//! - `steps`: what keeps such a deadline in force when its first lines have gone. `sequence`: the same for removals that knew of none.
 //! - `epitaph`: whether a key's last cart expired or was emptied.
 //! - `readings`: what several machines' clocks say together.
 //! - `old_rows`: the stamps of carts that were stored without any.
@@ -20,6 +20,7 @@ mod old_rows;
 mod properties;
 mod readings;
 pub mod records;
+mod sequence;
 mod signs;
 mod spell;
 mod stamping;

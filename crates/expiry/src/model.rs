@@ -85,7 +85,7 @@ impl World {
         let delta = &stamped(delta, stamp, |_| true);
 
         let actor = Lane((nodes[0] as u64 + 1) << 12).actor();
-        let tracing = Tracing::of(home, delta, || now, || home.next_trace(actor));
+        let tracing = Tracing::of(home, delta, now, || home.next_trace(actor));
         let sent = &(tracing.iter()).fold(delta.clone(), |sent, it| sent.merge(&it.1));
         let is_doubted = doubts(home, sent, Belief::of(home, delta).at_home(), || now)
             || doubts(replica, sent, Belief::of(home, delta), || now);
@@ -572,7 +572,8 @@ fn links_that_change_with_each_request_lose_no_add_that_one_redis_keeps() {
 type Course = Vec<(Lines, Lines)>;
 
 /// Both sides add, set, remove and check out. The deadline must hold just if the cart is empty in no order of their requests.
-fn edits_on_both_sides(seed: u64, most_requests: u8) {
+/// A side that is `unaware` has never heard of the deadline.
+fn edits_on_both_sides(seed: u64, most_requests: u8, unaware: Option<usize>) {
     let (mut world, random) = (World::of(seed), &mut Rng::with_seed(seed));
     let sides: [&[usize]; 2] = [&[0, 1], &[2, 3, 4]];
     let old = Lines::from_iter((0..random.u8(1..4)).map(|_| {
@@ -580,7 +581,9 @@ fn edits_on_both_sides(seed: u64, most_requests: u8) {
         world.spread(ALL);
         line
     }));
-    world.renew_on(ALL);
+    world.renew_on(unaware.map_or(ALL, |it| sides[1 - it]));
+    // It must then hold if only that side removes lines.
+    let only_adds = unaware.filter(|_| random.bool()).map(|it| 1 - it);
     let mut courses: [Course; 2] = [0, 1].map(|_| vec![(old.clone(), Lines::new())]);
     let mut set = [Lines::new(), Lines::new()];
     // For each value, its line and its dot.
@@ -590,7 +593,7 @@ fn edits_on_both_sides(seed: u64, most_requests: u8) {
         let nodes = two_of(sides[side], random);
         let (mut made, mut ended) = courses[side].last().unwrap().clone();
         let read = world.read(nodes);
-        let line = random.choice(&read.lines).copied();
+        let line = (random.choice(&read.lines).copied()).filter(|_| only_adds != Some(side));
         let mut new = None;
         let gone = match (random.u8(..7), line) {
             (0..3, _) | (_, None) => {
@@ -628,7 +631,9 @@ fn edits_on_both_sides(seed: u64, most_requests: u8) {
     let (shown, log) = (world.view(ALL).lines, &world.log);
     if may_have_been_empty {
         assert_eq!(shown, kept, "an add is lost: seed {seed} {log:?}");
-    } else if most_requests <= 18 && set[0].is_disjoint(&set[1]) {
+    } else if only_adds.is_some()
+        || (unaware.is_none() && most_requests <= 18 && set[0].is_disjoint(&set[1]))
+    {
         // Two sides' values for one line might have been attempts at one write.
         assert!(
             shown.is_empty(),
@@ -640,13 +645,22 @@ fn edits_on_both_sides(seed: u64, most_requests: u8) {
 #[test]
 fn a_cart_that_both_sides_edit_keeps_its_deadline_unless_it_may_have_been_empty() {
     for first in [0, FIRST_WITH_CHECKOUTS] {
-        (first..first + SEEDS).for_each(|seed| edits_on_both_sides(seed, 18));
+        (first..first + SEEDS).for_each(|seed| edits_on_both_sides(seed, 18, None));
+    }
+}
+
+#[test]
+fn so_does_one_that_is_edited_on_a_side_that_has_not_heard_of_the_deadline() {
+    for first in [0, FIRST_WITH_CHECKOUTS] {
+        for seed in first..first + SEEDS {
+            edits_on_both_sides(seed, 30, Some(usize::from(seed % 2 == 0)));
+        }
     }
 }
 
 #[test]
 fn more_edits_than_a_cart_remembers_lose_no_add() {
-    (0..SEEDS / 4).for_each(|seed| edits_on_both_sides(seed, 120));
+    (0..SEEDS / 4).for_each(|seed| edits_on_both_sides(seed, 120, None));
 }
 
 impl World {

@@ -87,9 +87,11 @@ pub fn dots_of_lines(row: &Row) -> Row {
     Row::killing(lines(row).map(|(dots, _)| dots))
 }
 
-/// With the traces, which a deadline lists likewise.
+/// With the traces and shadows, which a deadline lists likewise.
 pub(super) fn all_in(row: &Row) -> Row {
-    (Sign::Flag.all_in(row).merge(&Sign::Drop.all_in(row))).merge(&row.traces_of_removals())
+    (Sign::Flag.all_in(row).merge(&Sign::Drop.all_in(row)))
+        .merge(&row.traces_of_removals())
+        .merge(&row.shadows())
 }
 
 /// The signs that can tell a deadline nothing new, if its writer has this row, in which moved lines are hidden.

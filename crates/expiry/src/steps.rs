@@ -21,7 +21,9 @@ use cartwheel_causal::{
 use serde::{Deserialize, Serialize};
 
 use super::Deadline;
-use super::records::{DATING, DEADLINE, FIELDS, Lifetime, Record, shown_expiries};
+use super::records::{DATING, DEADLINE, FIELDS, Lifetime, Record, is_involved, shown_expiries};
+use super::sequence;
+use super::signs::dots_of_lines;
 use super::stamping::lines;
 use super::timeline::{Timeline, common, union};
 
@@ -52,9 +54,10 @@ impl Record for Step {
     const TAG: u8 = b's';
 }
 
-/// What a deadline lists, if every write that it has missed must have a trace: those in its writer's row, and a mark of that.
+/// What a deadline lists, if every write that it has missed must have a trace: the traces and shadows in its writer's row, and a mark of that.
 pub(super) fn listed_traces(row: &Row) -> Row {
-    (row.traces_of_removals()).merge(&Row::killing([Trace::reserved().dots()]))
+    let mark = Row::killing([Trace::reserved().dots()]);
+    Row::merge_all(&mut [row.traces_of_removals(), row.dead().shadows(), mark])
 }
 
 /// The steps in a row, whose moved lines are hidden.
@@ -79,13 +82,20 @@ impl<'a> Past<'a> {
     /// Whether the cart has surely had a line ever since a deadline was given. One from before its `last_end` does not count.
     pub fn upholds(&self, dots: Span, deadline: &Lifetime, last_end: Option<Deadline>) -> bool {
         let reserved = Row::killing([Trace::reserved().dots()]);
-        if self.steps.is_empty() || !deadline.hidden.covers(&reserved) {
+        if !deadline.hidden.covers(&reserved) {
+            return false;
+        }
+        let listed = deadline.hidden.without(&reserved);
+        if last_end.is_none() && sequence::is_unbroken_since(&listed, self.row) {
+            return true;
+        }
+        if self.steps.is_empty() {
             return false;
         }
         let live = lines(self.row).filter(|(_, it)| last_end < Some(Deadline::At(it.made)));
         let live = Row::killing(live.map(|(dots, _)| dots));
         let points = self.steps.iter().filter(|it| it.1.held.has_seen(dots));
-        let listed = deadline.hidden.traces_of_removals().without(&reserved);
+        let listed = listed.traces_of_removals();
         (points.map(|it| (&it.1.known, None)))
             .chain([(&listed, Some(&deadline.covered))])
             .any(|(known, witnesses)| self.has_had_a_line_since(known, witnesses, &live))
@@ -250,6 +260,15 @@ fn lines_left(showed: &Row, copy: &Row, delta: &Row) -> Row {
     left.merge(&Row::killing(own.map(|it| it.1)).without(&delta.bookkeeping()))
 }
 
+fn leaves_a_line(copy: &Row, delta: &Row, now: Timestamp) -> bool {
+    if is_involved(copy) {
+        return !lines_left(&Timeline::at(copy, now).dots_of_lines(), copy, delta).is_empty();
+    }
+    let bookkeeping = copy.bookkeeping();
+    lines(copy).any(|(dots, _)| !delta.has_seen_any(dots) && !bookkeeping.has_seen_any(dots))
+        || !lines_left(&dots_of_lines(copy), copy, delta).is_empty()
+}
+
 /// What a home adds to a write that ends lines.
 #[derive(Debug)]
 pub struct Tracing {
@@ -263,16 +282,18 @@ impl Tracing {
     pub fn of(
         copy: &Row,
         delta: &Row,
-        now: impl FnOnce() -> Timestamp,
+        now: Timestamp,
         issue: impl FnOnce() -> Trace,
     ) -> Option<(Self, Row)> {
         let (copy, delta) = (&*copy.hiding_moves(), &*delta.hiding_moves());
         let ended = lines_ended(copy, delta)?;
         let step = (copy.has_line(DEADLINE) || delta.has_line(DEADLINE))
-            .then(|| Step::of(copy, delta, ended.clone(), now()))
+            .then(|| Step::of(copy, delta, ended.clone(), now))
             .flatten();
         let trace = issue();
-        let mut added = Row::killing([trace.ending(copy, step.is_some())]);
+        let leaves_a_line = step.is_some() || leaves_a_line(copy, delta, now);
+        let mut added = sequence::continuing(copy, delta, (trace, &ended), leaves_a_line)
+            .merge(&Row::killing([trace.ending(copy, step.is_some())]));
         if let Some(step) = &step {
             let overflow = Past::of(copy).overflow(step.encode().len());
             added = Row::merge_all(&mut [added, step.at(trace.for_record()), overflow]);

@@ -20,9 +20,13 @@ impl Lane {
     /// Where expiry says which deadline last took a key's lines.
     pub const EPITAPH: Self = Self(ANY_LINE.0 + 1);
 
-    /// Whether its dots stand for a time: an object's delete has the first lane, and dates have the next. Nobody issues those.
+    /// Where expiry counts a cart's removals.
+    pub const LAST_PLACE: Self = Self(LAST_FOR_DETAILS.0 + 1);
+    pub const SEQUENCE_BEGINS: Self = Self(LAST_FOR_DETAILS.0 + 2);
+
+    /// Whether its dots stand for a time or a count: an object's delete has the first lane, and dates have the next. Nobody issues those.
     pub fn holds_a_time(self) -> bool {
-        self <= LAST_FOR_DETAILS
+        self <= Self::SEQUENCE_BEGINS
     }
 }
 

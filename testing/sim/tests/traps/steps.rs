@@ -283,26 +283,58 @@ fn a_cart_that_had_a_removal_leaves_at_most_forty_bytes_as_it_expires() {
     assert!(bytes <= 40, "it has left {bytes} bytes");
 }
 
+/// A cart with no deadline saves no steps.
+#[test]
+fn a_cart_keeps_a_deadline_that_the_side_which_removed_its_line_had_not_heard_of() {
+    let key = cart("k");
+    let (mut cluster, [large, _, small]) = nine_at(Level::NEWEST, &key);
+    cluster.save(large, &key, add("mug", 1));
+    cluster.run_for(seconds(2));
+    let [d, e] = neighbours(&cluster, small);
+    cluster.isolate(&[small, d, e]);
+    renew(&mut cluster, small, &key, 60);
+    cluster.save(small, &key, add("hat", 1));
+    cluster.save(large, &key, add("pen", 1));
+    take_out(&mut cluster, large, &key, "mug");
+    let shown = after_the_deadline(cluster, large, &key);
+    assert!(!shown.contains("hat"), "the hat has outlived its cart");
+}
+
+/// The small side gives a mug and a hat their first deadline, and adds a cup. Gives the owners, with that side's last.
+fn first_deadline_on_the_small_side(key: &Key) -> (Cluster, [Host; 3]) {
+    let (mut cluster, owners @ [large, _, small]) = nine_at(Level::NEWEST, key);
+    cluster.save(large, key, add("mug", 1));
+    cluster.save(large, key, add("hat", 1));
+    cluster.run_for(seconds(2));
+    let [d, e] = neighbours(&cluster, small);
+    cluster.isolate(&[small, d, e]);
+    renew(&mut cluster, small, key, 60);
+    cluster.save(small, key, add("cup", 1));
+    (cluster, owners)
+}
+
+#[test]
+fn so_it_does_if_two_homes_there_take_turns_to_remove_lines() {
+    let key = cart("k");
+    let (mut cluster, [one, other, _]) = first_deadline_on_the_small_side(&key);
+    take_out(&mut cluster, one, &key, "hat");
+    cluster.save(one, &key, add("pen", 1));
+    take_out(&mut cluster, other, &key, "mug");
+    assert_eq!(after_the_deadline(cluster, one, &key), "nothing");
+}
+
+#[test]
+fn an_add_stays_if_that_side_has_emptied_the_cart() {
+    let key = cart("k");
+    let (mut cluster, [large, ..]) = first_deadline_on_the_small_side(&key);
+    take_out(&mut cluster, large, &key, "hat");
+    take_out(&mut cluster, large, &key, "mug");
+    let shown = after_the_deadline(cluster, large, &key);
+    assert_eq!(shown, "1 cup", "a saved add is lost");
+}
+
 mod known_issues {
     use super::*;
-
-    /// A cart with no deadline saves no steps.
-    #[test]
-    #[should_panic = "has outlived its cart"]
-    fn a_cart_keeps_a_deadline_that_the_side_which_removed_its_line_had_not_heard_of() {
-        let key = cart("k");
-        let (mut cluster, [large, _, small]) = nine_at(Level::NEWEST, &key);
-        cluster.save(large, &key, add("mug", 1));
-        cluster.run_for(seconds(2));
-        let [d, e] = neighbours(&cluster, small);
-        cluster.isolate(&[small, d, e]);
-        renew(&mut cluster, small, &key, 60);
-        cluster.save(small, &key, add("hat", 1));
-        cluster.save(large, &key, add("pen", 1));
-        take_out(&mut cluster, large, &key, "mug");
-        let shown = after_the_deadline(cluster, large, &key);
-        assert!(!shown.contains("hat"), "the hat has outlived its cart");
-    }
 
     /// Each side has forgotten whether the other's removal could have emptied the cart.
     #[test]

@@ -174,7 +174,7 @@ impl Saving {
             let issue = || numbering.issue_trace(turn, key, before.as_deref());
             let none = &Row::default();
             if let Some((tracing, added)) =
-                Tracing::of(before.as_deref().unwrap_or(none), &row, || now, issue)
+                Tracing::of(before.as_deref().unwrap_or(none), &row, now, issue)
             {
                 row = row.merge(&added);
                 delta.parcel.row = row.encode().into();
