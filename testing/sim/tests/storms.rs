@@ -139,6 +139,16 @@ fn links_that_are_too_thin_for_the_load_break_the_limits_but_cause_no_wrong_answ
     );
 }
 
+/// Such links save no write under one seed in three, in every release so far. So no single seed can be asked to.
+#[test]
+fn links_that_stay_too_thin_for_the_load_still_save_some_writes() {
+    let saves_a_write = |seed: u64| {
+        let storm = format!("power-cut --nodes 30 --link-scale 1 --after 0 --seed {seed}");
+        run_with_right_answers(&Vec::from_iter(storm.split(' '))).contains("ok   right answers")
+    };
+    assert!((0..6).any(saves_a_write));
+}
+
 const PROMISED_READ_P99_MS: u64 = 50;
 
 /// In a process of its own, for the limit on memory.
