@@ -165,7 +165,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Suspect tests were looped on crowded cores](tests-on-crowded-cores.md): one found a bug, and two need their own cores.
 - [Old demands stand beside the looser bounds](restored-demands.md): as expected failures.
 - [Tests that ask for less since the fixes of level 12](looser-tests-at-level-12.md).
-- [Tests that ask for less at level 13](looser-tests-at-level-13.md): five, and what would restore each.
+- [Tests that ask for less at level 13](looser-tests-at-level-13.md), and what would restore each.
 - [The simulator](simulation.md): the production protocol runs from a seed under two checkers, and planted bugs prove that the checks can fail.
 - [Simulating slowness](simulating-slowness.md): links, disks and processors got rates and queues, after a million clean runs had missed three real bugs.
 - [Honest stories](honest-stories.md): stories pick traffic by meaning, and fail if their fault never happened. Before, two thirds passed with their messages renamed.

@@ -8,10 +8,11 @@ A model that had written none of the changes read the replaced tests, and ran no
 |---|---|---|
 | The feed's story of a lagging owner, in `store/feed/stories.rs` | That it tells `delete` for a second cart that was made and emptied with no epitaph, as at level 12. By reading, that now gives `Unlisted` | The old input beside the new |
 | Four planted bugs of `merges.toml` | `a-clear-counts-as-a-missed-removal`, `an-expiry-counts-as-a-missed-removal`, `only-the-home-looks-for-a-merge` and `a-removal-has-no-date` went with the corrections. Their rules remain, and protect lines beside nodes on 0.3.0 | Stories with a merge that 0.3.0 left open |
-| `links_that_are_too_thin_for_the_load_break_the_limits_but_cause_no_wrong_answer` | That any write is saved while the links are thin. 0.3.0 saved 2, 13 and 68 under three seeds, and this build 0, 0, 2 and 4 under four | Tracing that fall, which may be a regression |
 | The search of households | Exact carts 60 s after settling. It waits 90 s, since the sweep leaves a stopped merge alone for a minute | A sweep that finishes merges sooner |
 | The README's list of known issues | Entries on delays, load, operating and security, which it now only links to | Nothing: the README is meant to be short |
 
 Two more were mended. The stories of turns took `NeedsARead` in every story, and now do only with a renewal. And one of them had stopped racing after its owner's pull, and now runs both ways.
+
+The fall in writes saved on thin links [was mostly luck](overloads-that-end.md#tests-that-changed), and a test demands one again.
 
 It did not judge the planted bugs that were given other places or stories.

@@ -56,6 +56,16 @@ Six saturated one-core nodes changed between the old door and the new every 3 s.
 - That handshakes and checks were the loop. They were a sixth of the messages or less, and went with it.
 - That a low enough limit at the door would do. The holders' states cost the same for any number of writes.
 
+## Later runs
+
+On nine cores, 45 nodes were offered twice the keyed writes that saturate them. They saved 1.16 times as many as a closed loop had, and reads were prompt 2 s after the flood.
+
+Ninety nodes on nine cores served one cart 10,000 times a second, with a read p99 of 186 ms before any fault. Its owners then stood still for 0.8 s of each second. The context grew from 1,356 bytes to 6,996, and had 2,668 ten seconds later, when reads still took 1.2 s.
+With 36 nodes and no degraded write it reached 2,181. A context leaves out spent dots only when the row is at rest on every owner, which a hot cart never is. Leaving out what was dead in an earlier row that all have pulled has not been tried.
+
+Keys could outlast a silence without a new handshake: keep the datagrams' session, and dial TCP again under new channel numbers. But a reset is also what measures a longer path again, narrows packets, and silences a peer with no TCP.
+It would save a returning node of 600 about 0.2 s of processor time, in slices of 2 ms, and was again left out.
+
 ## What is left
 
 - The door has one line for each API token, so a flood delays the others who share its token.
@@ -65,4 +75,5 @@ Six saturated one-core nodes changed between the old door and the new every 3 s.
 ## Tests that changed
 
 - `one_slow_peer_does_not_close_a_nodes_door` now passes. It also counts what is left under way.
-- `links_that_are_too_thin_for_the_load_break_the_limits_but_cause_no_wrong_answer` needs a saved write to check, and its links let only a few through: 2, 13 and 68 under three seeds at 0.3.0, and now 0, 0, 2 and 4 under four. We have not traced whether that is more than luck. It now ends on mended links, so it checks some 600 writes and every final copy.
+- `links_that_are_too_thin_for_the_load_break_the_limits_but_cause_no_wrong_answer` needs a saved write to check, and its links let only a few through: 2, 13 and 68 under three seeds at 0.3.0, and now 0, 0, 2 and 4 under four. It now ends on mended links, so it checks some 600 writes and every final copy.
+  The fall was mostly luck. Under 64 seeds 0.3.0 saved 29 on average and none under 16, and this build 25 and none under 21. The medians, 11 and 2, are within chance (p = 0.09 by ranks). `links_that_stay_too_thin_for_the_load_still_save_some_writes` demands a saved write again, under one of six seeds.

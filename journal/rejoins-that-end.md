@@ -44,6 +44,20 @@ Nine nodes took 11,667 operations a second each through a cut of 60 s, in altern
 On the busy machine, six nodes were offered more than they could serve, through a cut of 12 s. They served 81,000 operations a second before it and 84,000 in the rejoin. The hottest had released its hints within 18 s.
 In another such pair of runs, read p99 reached 24 s with the new build and 10 s with the old, but the new one was a quarter slower before the cut too.
 
+## It was no worse
+
+The table above suggested a regression, so we measured goodput, which a slightly saturated run's p99 only magnifies. Six one-core nodes were offered 130,000 operations a second through a cut of 10 s, in three alternate pairs on a busy machine.
+
+| Thousands served a second | Before | In the cut | The heal's first 4 s | The next 10 s | The worst node, in those 4 s |
+|---|---|---|---|---|---|
+| 0.3.0 | 110, 110, 121 | 124, 98, 132 | 78, 58, 108 | 89, 89, 123 | 7.7, 4.1, 12.8 |
+| `bb532c56` | 123, 128, 126 | 105, 138, 134 | 71, 90, 109 | 99, 112, 116 | 7.1, 7.8, 16.2 |
+
+So nothing was reverted. At 72,000 a second the new build listed up to 100,000 keys a second and had released its hints 14 s after the heal. 0.3.0 listed 70,000, and still had 83% of them after 20 s.
+Both lose up to half of the hottest node's goodput at a heal. That is a debt and no loop: each cart that the two sides wrote is merged, shared, mended and fetched once.
+
+Our first runs were worthless. Compilers at idle priority took half of each node's core, because the kernel shares time among sessions before it looks at priorities. `/proc/PID/schedstat` showed it.
+
 ## Wrong guesses
 
 - That the floor was too low for listing. It was spent on rows that had no news.
