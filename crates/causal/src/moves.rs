@@ -64,11 +64,11 @@ impl Row {
         }
     }
 
-    /// The same, with only what has been checked out hidden.
+    /// This row as a merge is to see it, without what checkouts have taken or reserved.
     #[must_use]
     pub fn hiding_takings(self) -> Self {
         match self.has_hiding_takings() {
-            true => self.hiding(&self.hidden_by_takings()),
+            true => self.hiding(&self.hidden_by_takings().merge(&self.reserved_by_takings())),
             false => self,
         }
     }

@@ -9,10 +9,11 @@
 //!
 //! A taking is a value in a reserved field. No context has its dot, so no client's write ends it. The sweep does, or a later checkout.
 //!
-//! Attempts at one request may read different lines. Those that reach a majority [agree](ballots) on a verdict. One that does not
-//! records its **answer**, which has no ballot. Nobody knows which answer the client got, so only what the verdict and all answers have
-//! is the request's. A checkout therefore does not end its lines, as a removal would: reads [hide](Row::hiding_moves) them, and they die
-//! with the records. The rest shows under the dots that it always had, so any write that has seen it still removes it.
+//! Attempts at one request may read different lines. Those that reach a majority first [agree](ballots) on a verdict, which no client
+//! can see. Each then records its **answer**, which has no ballot. One that is cut off may answer otherwise, and nobody knows which
+//! answer the client got, so only what they all have is the request's. A checkout therefore does not end its lines, as a removal would:
+//! reads [hide](Row::hiding_moves) them, and they die with the records. The rest shows under the dots that it always had, so any write
+//! that has seen it still removes it.
 //!
 //! Below level 13 a checkout ends its lines at once, and the sweep [puts the rest back](Taking::putting_back) under new dots.
 
@@ -26,14 +27,14 @@ use crate::moves::{among, meet};
 use crate::{Assignment, Change, Dot, MOVES_FIELD, Plan, Row, Span, TAKINGS_FIELD, Timestamp};
 use crate::{Dots, Lane, details_of, is_item};
 pub use ballots::{Ballot, Rival, Standing};
-pub use selection::{Selected, Selection};
+pub use selection::Selection;
 
 /// A retry may come after two minutes, and then take a while.
 const KEPT_FOR_MS: u64 = 300_000;
 /// One of these is stored in front of a taking, which is thus never a whole number.
 const HIDING_TAG: u8 = b'h';
 const ENDING_TAG: u8 = b'k';
-/// It hides its lines too.
+/// It lists its lines too, but only reserves them.
 const BALLOT_TAG: u8 = b'b';
 /// Stands for the request in a record that has only [aliases](Taking::noting_twins).
 const TWINS: &[u8; 16] = &[0; 16];
@@ -167,8 +168,15 @@ impl<'a> Taking<'a> {
         noted.fold(own, |all, it| all.merge(&it.row()))
     }
 
-    /// Until a request is decided, its leading bid counts.
-    fn compare(attempts: &[Self], twins: &Row) -> Comparison {
+    /// Compares those of the `attempts` that are `counted`.
+    fn compare<'b>(
+        counted: impl Iterator<Item = &'b Self>,
+        attempts: &[Self],
+        twins: &Row,
+    ) -> Comparison
+    where
+        'a: 'b,
+    {
         let row_of = |own: &Self| {
             let has_it = |it: &&Self| it.hides && it.listed == own.listed && !it.lines.is_empty();
             let other = attempts
@@ -177,10 +185,7 @@ impl<'a> Taking<'a> {
                 .filter(|_| own.lines.is_empty());
             other.unwrap_or(own).row()
         };
-        let mut each = Vec::from_iter(Self::deciding(attempts).map(row_of));
-        if each.is_empty() {
-            each.extend(attempts.iter().max_by_key(|it| it.ballot).map(row_of));
-        }
+        let each = Vec::from_iter(counted.map(row_of));
         let all = each.iter().fold(twins.clone(), |all, it| all.merge(it));
         let live = Row::killing(all.live_spans());
         let missed = each.iter().map(|it| live.without(&all.and_twins(it)));
@@ -188,14 +193,19 @@ impl<'a> Taking<'a> {
         Comparison { all, doubtful }
     }
 
-    /// The dots that are a request's, and those that only some of its answers have. Until it is decided it has those of every bid.
+    fn answers(attempts: &[Self]) -> impl Iterator<Item = &Self> {
+        attempts.iter().filter(|it| it.ballot.is_none())
+    }
+
+    /// The dots that all of a request's answers have, and those that only some have.
     fn hidden_by<'b>(attempts: &[Self], twins: impl Fn() -> &'b Row) -> (Vec<Span>, Row) {
-        let mut deciding = Self::deciding(attempts);
-        let listed = match (deciding.next(), deciding.next()) {
-            (None, _) => attempts.iter().flat_map(Self::listed).collect(),
+        let mut answers = Self::answers(attempts);
+        let listed = match (answers.next(), answers.next()) {
+            (None, _) => Vec::new(),
             (Some(only), None) if only.hides => only.listed().collect(),
             _ => {
-                let Comparison { all, doubtful } = Self::compare(attempts, twins());
+                let Comparison { all, doubtful } =
+                    Self::compare(Self::answers(attempts), attempts, twins());
                 return (all.without(&doubtful).live_spans().collect(), doubtful);
             }
         };
@@ -239,7 +249,8 @@ impl<'a> Taking<'a> {
             if ended.is_empty() {
                 continue;
             }
-            let Comparison { all, doubtful } = Self::compare(attempts, &twins);
+            let Comparison { all, doubtful } =
+                Self::compare(Self::answers(attempts), attempts, &twins);
             due = due.merge(&all.putting_back(&among(&doubtful, &all.and_twins(&ended))));
             // These may have been put back before they were known for twins.
             let each_twin = all.without(&all.dead());
@@ -249,9 +260,9 @@ impl<'a> Taking<'a> {
         Some(due.merge(&surplus)).filter(|it| !cart.covers(it))
     }
 
-    /// Whether the cart has a record of this request.
-    pub fn has_any_of(cart: &'a Row, request: &[u8; 16]) -> bool {
-        Self::all_in(cart).any(|it| it.request == request)
+    /// Whether an attempt at this request has got as far as its answer.
+    pub fn has_answer_to(cart: &'a Row, request: &[u8; 16]) -> bool {
+        Self::all_in(cart).any(|it| it.request == request && it.ballot.is_none())
     }
 
     /// The [lines](Standing::lines) of a request, and the change that saves its records again.

@@ -102,8 +102,11 @@ impl Moment {
 
     /// `shown`, the row that the read showed, with its moves and their lines as they are stored.
     pub fn revealing_moves(&self, shown: &Row) -> Row {
-        match self.with_moves.as_ref().zip(shown.hidden_by_moves()) {
-            Some((stored, hidden)) => stored.merge(&shown.without(&hidden)).hiding_takings(),
+        match &self.with_moves {
+            Some(stored) => {
+                let hidden = shown.hidden_by_moves().unwrap_or_default();
+                stored.merge(&shown.without(&hidden)).hiding_takings()
+            }
             None => shown.clone(),
         }
     }

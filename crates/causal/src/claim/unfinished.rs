@@ -71,9 +71,10 @@ impl Row {
         )
     }
 
-    /// Whether this delta only replaces a merge's claim, which no client can see.
+    /// Whether this delta only replaces a merge's claim, or adds to a checkout's ballots, which no client can see.
     pub fn is_only_a_claim(&self) -> bool {
-        self.has_claims() && self.labels.iter().all(|it| it.field == CLAIMS)
+        (self.has_claims() && self.labels.iter().all(|it| it.field == CLAIMS))
+            || self.has_only_ballots()
     }
 }
 

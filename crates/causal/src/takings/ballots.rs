@@ -4,10 +4,12 @@
 //! the lines of the leading verdict if there is one. A verdict **holds** once it is on a majority, and a later read shows that it still
 //! leads. Every verdict that can outrank it then has the same lines, so a late write changes nothing.
 //!
+//! Bids and verdicts hide nothing, since either may yet lose. They **reserve** their lines, which merges and other checkouts then leave.
+//!
 //! No record replaces another. A clear could spread the end of the old one without the new one.
 
 use super::{Comparison, HIDING_TAG, TWINS, Taking, encode, listing, until};
-use crate::{Change, Dots, Row, TAKINGS_FIELD, Timestamp};
+use crate::{Change, Dots, Row, Span, TAKINGS_FIELD, Timestamp};
 
 const IS_VERDICT: u8 = 1;
 const IS_IN_DOUBT: u8 = 2;
@@ -54,9 +56,11 @@ pub struct Standing {
     pub lead: Option<Ballot>,
     /// A client may have been given the lines.
     pub is_decided: bool,
+    /// The dots of all its bids, as dead.
+    pub bid_for: Row,
     /// A ballot says so, or two answers may have differed.
     pub is_in_doubt: bool,
-    /// All its records are of one attempt, which reached a majority.
+    /// All its ballots are one attempt's.
     pub has_one_attempt: bool,
 }
 
@@ -64,8 +68,9 @@ pub struct Standing {
 pub struct Rival<'a> {
     pub request: &'a [u8; 16],
     pub is_decided: bool,
-    /// The dots that it hides, as dead.
-    pub hidden: Row,
+    pub has_answer: bool,
+    /// The dots that it hides or reserves, as dead.
+    pub held: Row,
     /// Those that may be in one of its answers.
     pub answered: Row,
 }
@@ -74,8 +79,18 @@ impl<'a> Taking<'a> {
     /// `cart` must be as it is stored, since hiding drops aliases.
     pub fn standing(cart: &'a Row, request: &[u8; 16]) -> Option<Standing> {
         let attempts = Vec::from_iter(Self::all_in(cart).filter(|it| it.request == request));
-        let first = attempts.first()?.ballot.map(|it| it.attempt);
-        let Comparison { all, doubtful } = Self::compare(&attempts, &Self::twins_in(cart));
+        attempts.first()?;
+        let first = attempts
+            .iter()
+            .find_map(|it| it.ballot)
+            .map(|it| it.attempt);
+        let is_decided = Self::deciding(&attempts).next().is_some();
+        let bid = attempts
+            .iter()
+            .max_by_key(|it| it.ballot)
+            .filter(|_| !is_decided);
+        let counted = Self::deciding(&attempts).chain(bid);
+        let Comparison { all, doubtful } = Self::compare(counted, &attempts, &Self::twins_in(cart));
         let records = (cart.assignments(TAKINGS_FIELD))
             .filter(|(dots, _)| attempts.iter().any(|it| it.dots == *dots))
             .map(|(dots, stored)| Row::assigning(TAKINGS_FIELD, stored, dots));
@@ -84,9 +99,10 @@ impl<'a> Taking<'a> {
             lines: all.before(&doubtful).stamped_as_in(&all),
             records: Change::Graft(Row::merge_all(&mut Vec::from_iter(records)).into()),
             lead: Self::lead(cart, request),
-            is_decided: Self::deciding(&attempts).next().is_some(),
+            is_decided,
+            bid_for: Row::of_dead(&attempts.iter().flat_map(Self::listed).collect()),
             is_in_doubt: !doubtful.is_empty() || ballots().flatten().any(|it| it.is_in_doubt),
-            has_one_attempt: ballots().all(|it| it.is_some_and(|it| Some(it.attempt) == first)),
+            has_one_attempt: ballots().flatten().all(|it| Some(it.attempt) == first),
         })
     }
 
@@ -132,16 +148,47 @@ impl<'a> Taking<'a> {
             Rival {
                 request: attempts[0].request,
                 is_decided: !answered.is_empty(),
-                hidden: Row::of_dead(&Dots::from_iter(hidden)),
+                has_answer: Self::answers(attempts).next().is_some(),
+                held: Row::of_dead(
+                    &hidden
+                        .into_iter()
+                        .chain(Self::reserved_by(attempts))
+                        .collect(),
+                ),
                 answered: Row::merge_all(&mut answered),
             }
         }))
+    }
+
+    /// Until a request has an answer, the dots of its leading verdict, or before that of every bid.
+    fn reserved_by(attempts: &[Self]) -> Vec<Span> {
+        match Self::deciding(attempts).next() {
+            None => attempts.iter().flat_map(Self::listed).collect(),
+            Some(verdict) if verdict.ballot.is_some() => verdict.listed().collect(),
+            Some(_) => Vec::new(),
+        }
     }
 
     /// Those of a request's records whose lines a client may have been given: every answer, and the leading verdict.
     pub(super) fn deciding(attempts: &[Self]) -> impl Iterator<Item = &Self> {
         let is_verdict = |it: &&Self| it.ballot.is_some_and(|it| it.is_verdict);
         let verdict = (attempts.iter().filter(is_verdict)).max_by_key(|it| it.ballot);
-        (attempts.iter().filter(|it| it.ballot.is_none())).chain(verdict)
+        Self::answers(attempts).chain(verdict)
+    }
+}
+
+impl Row {
+    /// The dots that checkouts under way have reserved, as dead.
+    pub(crate) fn reserved_by_takings(&self) -> Self {
+        let all = Taking::sorted_in(self);
+        let reserved = Dots::from_iter(Taking::by_request(&all).flat_map(Taking::reserved_by));
+        self.ending_of(&Self::of_dead(&reserved))
+    }
+
+    /// Whether this delta has only a checkout's bids and verdicts.
+    pub(crate) fn has_only_ballots(&self) -> bool {
+        self.has_line(TAKINGS_FIELD)
+            && self.labels.iter().all(|it| it.field == TAKINGS_FIELD)
+            && Taking::all_in(self).all(|it| it.ballot.is_some())
     }
 }

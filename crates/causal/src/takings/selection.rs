@@ -14,15 +14,6 @@ pub struct Selection {
     pub only_a_hash: bool,
 }
 
-/// What a checkout takes.
-pub struct Selected {
-    pub lines: Row,
-    /// Those of their fields in which nothing stays.
-    pub emptied: Vec<Field>,
-    /// Nothing stays in any.
-    pub is_all: bool,
-}
-
 impl Selection {
     pub fn is_partial(&self) -> bool {
         self.context.is_some() || self.items.is_some()
@@ -34,7 +25,7 @@ impl Selection {
     }
 
     /// `all` has the cart's contents, and none of its bookkeeping.
-    pub fn among(&self, all: Row, request: &[u8; 16]) -> Selected {
+    pub fn among(&self, all: Row, request: &[u8; 16]) -> Row {
         let fields = Vec::from_iter(all.fields_under(&[]).map(Field::from_slice));
         let seen = (self.context.as_ref()).map(|it| all.and_twins(&it.dots()));
         let unseen_in = |part: &Row| match &seen {
@@ -73,19 +64,12 @@ impl Selection {
             }
             kept.extend([field.clone(), details]);
         }
-        let emptied = Vec::from_iter(fields.into_iter().filter(|it| !kept.contains(it)));
         let staying = all.only_fields(kept.iter().map(|it| &it[..]).filter(|it| !is_item(it)));
         later.push(Row::killing(staying.live_spans()));
         let later = Row::merge_all(&mut later);
-        let is_all = later.is_empty();
-        let lines = match is_all {
+        match later.is_empty() {
             true => all,
             false => (all.before(&later).stamped_as_in(&all)).merge(&Row::merge_all(&mut copies)),
-        };
-        Selected {
-            lines,
-            emptied,
-            is_all,
         }
     }
 }

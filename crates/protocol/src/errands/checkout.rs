@@ -1,21 +1,23 @@
 //! Checking a cart out, so that all attempts get the same lines, and no merge and no other checkout gets them.
 //!
 //! An attempt saves a [bid](Ballot) for the lines on a majority of the owners, and reads the cart back from a majority. It then does the
-//! same with a verdict, and answers if that still leads. One that has been outbid waits for the other attempt, and then bids again.
-//! One that cannot reach a majority records its answer, and says that it is degraded.
+//! same with a verdict. If that still leads it records its answer, and only then do the lines leave the cart. It keeps the cart's turn
+//! from its bid to its answer, unless it has to wait. One that has been outbid waits for the other attempt, and then bids again.
+//! One that cannot reach a majority records its answer at once, and says that it is degraded.
 //!
 //! A merge too saves its claim on a majority and reads back, so of any two at least one sees the other. A merge passes over what a bid
-//! hides. A checkout that sees a **rival** for one of its lines **cedes** the line, unless the rival gives way: its verdict lacks it.
+//! reserves. A checkout that sees a **rival** for one of its lines **cedes** the line, unless the rival gives way: its verdict lacks it.
 //!
 //! | Rival | The checkout |
 //! |---|---|
 //! | A merge that has moved the line, or a checkout whose verdict has it | Cedes |
 //! | A merge that has claimed it | Waits to see whether that merge has read in time |
 //! | A checkout whose request sorts first | Cedes |
-//! | Any other checkout | Waits for its verdict, and then gives that for it |
+//! | Any other checkout | Waits for its verdict |
 //!
 //! Nothing is ceded after a verdict, which may have been answered. If there is a rival then, the answer says that it is degraded.
 //!
+//! A checkout that it waits for in vain may have died, so it finishes that one.
 //! A merge that has stopped halfway may have given the lines to the other cart. So a checkout first finishes it.
 
 use std::collections::BTreeSet;
@@ -26,8 +28,9 @@ use cartwheel_causal::{
     makes_a_key,
 };
 
+use super::holds::Holds;
 use super::merge::{self, Inexact, Merge, majority};
-use super::take::removal;
+use super::take::time_of;
 use crate::{Edit, Evidence, Found, InTurn, Level, Read, Refusal, Reply, Request, Saved, Write};
 
 /// How long a checkout waits for a rival or another attempt, which may have stopped for good, and how long between its reads.
@@ -35,8 +38,8 @@ const PATIENCE: Duration = Duration::from_millis(750);
 const PAUSE: Duration = Duration::from_millis(20);
 /// Each round leaves a record. After so many, an attempt answers as if it had no majority.
 const MOST_ROUNDS: u8 = 32;
-/// A bid and a verdict, and both again if one of the rival's own attempts comes between.
-const MOST_WRITES_FOR_A_RIVAL: usize = 4;
+/// A bid and a verdict, both again if one of the rival's own attempts comes between, and an answer.
+const MOST_WRITES_FOR_A_RIVAL: usize = 5;
 
 /// A checkout's way to its node.
 pub trait Door: merge::Door {
@@ -64,8 +67,9 @@ pub struct Taken<Permit> {
 }
 
 /// What an attempt has saved.
-#[derive(Default)]
 struct Progress {
+    attempt: u64,
+    holds: Holds,
     token: Row,
     /// The request's highest ballot, as of the last write.
     lead: Option<Ballot>,
@@ -81,7 +85,7 @@ enum Step {
     /// For another attempt, a merge, or these other requests.
     Wait(Vec<[u8; 16]>),
     /// Saves the request's records again, with this one for these lines if it is new.
-    Save(Option<Ballot>, Row),
+    Save(Ballot, Row),
     Answer {
         is_in_doubt: bool,
     },
@@ -95,6 +99,8 @@ struct Contest {
     open: BTreeSet<Field>,
     /// The checkouts among those rivals.
     undecided: Vec<[u8; 16]>,
+    /// Checkouts that have reserved a line which it bid for, and have yet to take it.
+    unanswered: Vec<[u8; 16]>,
     /// A merge has claimed one.
     has_claim: bool,
     /// One that is not lost has been removed, perhaps with a merge's claim on it.
@@ -150,13 +156,13 @@ impl Checkout {
         door: &D,
         random: u64,
     ) -> Result<Taken<D::Permit>, D::Failure> {
-        let bids = door.level() >= Level::V13;
-        let (taken, progress) = self.take(door, bids, random).await?;
-        if !bids {
+        let mut progress = Progress::of(random);
+        if let Some(taken) = self.begin(door, &mut progress).await? {
             return Ok(taken);
         }
-        drop(taken);
-        self.agree(door, progress, random).await
+        let outcome = self.agree(door, &mut progress).await;
+        progress.holds.release(door).await;
+        outcome
     }
 
     async fn read<D: Door>(&self, door: &D) -> Result<(Found, D::Permit), D::Failure> {
@@ -169,13 +175,13 @@ impl Checkout {
         door.read_guest(read, None).await
     }
 
-    /// Reads the cart, and in its turn removes what it has read.
-    async fn take<D: Door>(
+    /// Reads the cart, and in its turn bids for what it has read. Below level 13 it removes that at once, and has its outcome.
+    async fn begin<D: Door>(
         &self,
         door: &D,
-        bids: bool,
-        job: u64,
-    ) -> Result<(Taken<D::Permit>, Progress), D::Failure> {
+        progress: &mut Progress,
+    ) -> Result<Option<Taken<D::Permit>>, D::Failure> {
+        let (bids, job) = (door.level() >= Level::V13, progress.attempt);
         let (key, mut cart) = (&self.read.key, self.read(door).await?);
         let (mut times_overtaken, mut patience) = (0, Patience::default());
         // Whether the merges that it has finished, if it has come to that, took all their lines.
@@ -186,10 +192,13 @@ impl Checkout {
             let insisting = InTurn::insisting(times_overtaken);
             let turn = found.basis.clone().map(|basis| InTurn {
                 job,
-                times_overtaken: insisting.unwrap_or(times_overtaken),
+                // It asks for the longest hold, which has to last until the verdict.
+                times_overtaken: insisting.map_or(times_overtaken, |_| InTurn::MOST_HOLDS - 1),
                 basis,
             });
-            let is_retry = Taking::has_any_of(&found.decoded, &self.request);
+            let stored = found.moment.with_takings(&found.decoded);
+            let decided = Taking::standing(stored, &self.request).filter(|it| it.is_decided);
+            let is_retry = decided.is_some();
             let is_no_hash = found
                 .decoded
                 .key_type()
@@ -210,7 +219,7 @@ impl Checkout {
                 } else {
                     drop(turn);
                 }
-                drop((found, permit));
+                drop((found, decided, permit));
                 if is_of_another_type {
                     return Err(Refusal::OnlyAString.into());
                 } else if is_refused {
@@ -223,16 +232,40 @@ impl Checkout {
                 continue;
             }
             let is_in_doubt = have_merges_ended == Some(false) || meets(found.decoded.moving());
-            let bid = bids.then_some(Ballot {
-                round: 0,
-                attempt: job,
-                is_verdict: false,
-                is_in_doubt,
-            });
-            let (lines, write) = removal(self, &found, door.timestamp(), bid);
+            let now = time_of(&found, door.timestamp());
+            let (lines, mut records) = match decided {
+                Some(it) => (it.lines, vec![it.records]),
+                None => (self.lines_in(&found.decoded), Vec::new()),
+            };
+            let write = if bids {
+                let bid = Ballot {
+                    is_in_doubt,
+                    ..progress.bid_over(Taking::lead(stored, &self.request))
+                };
+                if !is_retry {
+                    records.extend(Taking::adding(
+                        stored,
+                        &self.request,
+                        Some(bid),
+                        &lines,
+                        now,
+                    ));
+                }
+                Write::of(key.clone(), Edit::Cart(records))
+            } else {
+                if !is_retry {
+                    records.push(Taking::recording_an_end(
+                        &self.request,
+                        &lines,
+                        &found.decoded,
+                        now,
+                    ));
+                }
+                self.removal(&found, &lines, records)
+            };
             let write = Write {
                 w: self.w,
-                turn,
+                turn: turn.clone(),
                 takes_turn: true,
                 ..write
             };
@@ -246,20 +279,14 @@ impl Checkout {
                     self.read(door).await?
                 }
                 Some(Reply::Saved(saved)) => {
-                    let mut progress = Progress {
-                        is_inexact: found.degraded || insisting.is_none(),
-                        ..Progress::default()
-                    };
+                    progress.is_inexact = found.degraded || insisting.is_none();
                     progress.note(door, &saved, &self.request);
+                    if let Some(turn) = turn.filter(|_| saved.delta.is_only_a_claim()) {
+                        progress.holds.keep(key, turn);
+                    }
                     found.degraded = progress.is_inexact || is_in_doubt;
                     found.decoded = lines.into();
-                    let token = progress.token.clone();
-                    let taken = Taken {
-                        found,
-                        token,
-                        permit,
-                    };
-                    return Ok((taken, progress));
+                    return Ok((!bids).then(|| progress.outcome(found, permit)));
                 }
                 Some(Reply::Refused(refusal)) => return Err(refusal.into()),
                 _ => {
@@ -271,74 +298,94 @@ impl Checkout {
         }
     }
 
-    /// Reads back and writes until a verdict holds, or it has recorded an answer without one.
+    /// Reads back and writes until it has recorded its answer.
     async fn agree<D: Door>(
         &self,
         door: &D,
-        mut progress: Progress,
-        attempt: u64,
+        progress: &mut Progress,
     ) -> Result<Taken<D::Permit>, D::Failure> {
         let mut patience = Patience::default();
         loop {
-            let (mut found, permit) = self.read_back(door, &progress).await?;
+            let (mut found, permit) = self.read_back(door, progress).await?;
             let stored = found.moment.with_takings(&found.decoded);
             let standing = Taking::standing(stored, &self.request).ok_or(Refusal::Unavailable)?;
             patience.follow(standing.lead);
-            let is_cut_off = progress.must_give_up(&found, &standing);
-            let step = match is_cut_off {
-                true => Step::Save(None, standing.lines.clone()),
-                false => self.next(stored, &standing, &progress, attempt, !patience.has_run_out),
+            let step = match progress.must_give_up(&found, &standing) {
+                true => Step::Answer { is_in_doubt: true },
+                false => self.next(stored, &standing, progress, !patience.has_run_out),
             };
-            let is_in_doubt = match step {
+            match step {
                 Step::Wait(rivals) => {
                     drop((found, standing, permit));
+                    progress.holds.release(door).await;
                     if !patience.lasts(door).await {
                         for request in rivals {
-                            _ = Self::of_all(self.read.clone(), request)
-                                .decide(door, attempt)
-                                .await;
+                            _ = self.finish(door, request, progress.attempt).await;
                         }
                     }
-                    continue;
                 }
                 Step::Save(ballot, lines) => {
                     let record = (ballot, lines, standing.records);
-                    self.save(door, &found, record, &mut progress).await?;
-                    if !is_cut_off {
-                        continue;
-                    }
-                    true
+                    self.save(door, &found, record, progress).await?
                 }
-                Step::Answer { is_in_doubt } => is_in_doubt,
-            };
-            found.degraded = is_in_doubt || progress.is_inexact;
-            found.decoded = standing.lines.into();
-            return Ok(Taken {
-                found,
-                token: progress.token,
-                permit,
-            });
+                Step::Answer { is_in_doubt } => {
+                    let lines = self.answer(door, &found, standing, progress).await?;
+                    found.degraded = is_in_doubt || progress.is_inexact;
+                    found.decoded = lines.into();
+                    return Ok(progress.outcome(found, permit));
+                }
+            }
         }
     }
 
-    /// Gives a verdict for a request whose attempts have stalled or died. It cedes to every rival, as they would have.
-    async fn decide<D: Door>(&self, door: &D, attempt: u64) -> Result<(), D::Failure> {
-        let mut progress = Progress::default();
+    /// Finishes another request, whose attempts have stalled or died. It cedes to every rival, as they would have.
+    async fn finish<D: Door>(
+        &self,
+        door: &D,
+        request: [u8; 16],
+        attempt: u64,
+    ) -> Result<(), D::Failure> {
+        let (mut rival, mut progress) = (
+            Self::of_all(self.read.clone(), request),
+            Progress::of(attempt),
+        );
+        // The lines that it has left may be ones that it did not choose, and keep their deadline.
+        rival.selection.items = Some(BTreeSet::new());
         for _ in 0..MOST_WRITES_FOR_A_RIVAL {
-            let (found, _permit) = self.read_back(door, &progress).await?;
+            let (found, _permit) = rival.read_back(door, &progress).await?;
             let stored = found.moment.with_takings(&found.decoded);
-            let standing = Taking::standing(stored, &self.request).ok_or(Refusal::Unavailable)?;
-            if standing.is_decided || progress.must_give_up(&found, &standing) {
+            let standing = Taking::standing(stored, &request).ok_or(Refusal::Unavailable)?;
+            if Taking::has_answer_to(stored, &request) || progress.must_give_up(&found, &standing) {
                 break;
             }
-            if let Step::Save(ballot, lines) =
-                self.next(stored, &standing, &progress, attempt, false)
-            {
+            if let Step::Save(ballot, lines) = rival.next(stored, &standing, &progress, false) {
                 let record = (ballot, lines, standing.records);
-                self.save(door, &found, record, &mut progress).await?;
+                rival.save(door, &found, record, &mut progress).await?;
+            } else {
+                rival.answer(door, &found, standing, &mut progress).await?;
+                break;
             }
         }
         Ok(())
+    }
+
+    /// Takes the lines out of the cart, and gives them.
+    async fn answer<D: Door>(
+        &self,
+        door: &D,
+        found: &Found,
+        Standing { lines, records, .. }: Standing,
+        progress: &mut Progress,
+    ) -> Result<Row, D::Failure> {
+        let (stored, now) = (
+            found.moment.with_takings(&found.decoded),
+            time_of(found, door.timestamp()),
+        );
+        let answer = Taking::adding(stored, &self.request, None, &lines, now);
+        let write = self.removal(found, &lines, [records].into_iter().chain(answer).collect());
+        let saved = progress.holds.write(door, write).await?;
+        progress.note(door, &saved, &self.request);
+        Ok(lines)
     }
 
     async fn read_back<D: Door>(
@@ -355,63 +402,58 @@ impl Checkout {
         door.read_guest(read, None).await
     }
 
-    /// Saves the `records` that were `found`, and one more unless it is among them. Only an answer needs no majority.
+    /// Saves the `records` that were `found`, and one more unless it is among them.
     async fn save<D: Door>(
         &self,
         door: &D,
         found: &Found,
-        (ballot, lines, records): (Option<Ballot>, Row, Change),
+        (ballot, lines, records): (Ballot, Row, Change),
         progress: &mut Progress,
     ) -> Result<(), D::Failure> {
-        let stored = found.moment.with_takings(&found.decoded);
-        let now = (found.moment.clocks).map_or(door.timestamp(), |it| it.latest);
-        let record = Taking::adding(stored, &self.request, ballot, &lines, now);
+        let (stored, now) = (
+            found.moment.with_takings(&found.decoded),
+            time_of(found, door.timestamp()),
+        );
+        let record = Taking::adding(stored, &self.request, Some(ballot), &lines, now);
         let changes = [records].into_iter().chain(record).collect();
-        let has_fallen_short = ballot.is_some() && !progress.is_on_majority;
-        let least = if ballot.is_none() { 1 } else { majority(door) };
-        let w = self.w.or(has_fallen_short.then_some(least));
+        let least = majority(door);
+        let w = self.w.or((!progress.is_on_majority).then_some(least));
         let write = Write {
             w: w.map(|it| it.max(least)),
             ..Write::of(self.read.key.clone(), Edit::Cart(changes))
         };
-        progress.note(door, &door.write(write).await?, &self.request);
+        let saved = progress.holds.claim(door, write).await?;
+        progress.note(door, &saved, &self.request);
         progress.is_on_majority |= w.is_some();
         Ok(())
     }
 
-    fn next(
-        &self,
-        cart: &Row,
-        standing: &Standing,
-        progress: &Progress,
-        attempt: u64,
-        may_wait: bool,
-    ) -> Step {
-        let lines = &standing.lines;
+    fn next(&self, cart: &Row, standing: &Standing, progress: &Progress, may_wait: bool) -> Step {
+        let (lines, attempt) = (&standing.lines, progress.attempt);
         let is_of_use = |it: &Ballot| it.is_verdict || it.attempt == attempt;
         let Some(lead) = standing.lead.filter(is_of_use) else {
-            let bid = Ballot {
-                round: standing.lead.map_or(0, |it| it.round + 1),
-                attempt,
-                is_verdict: false,
-                is_in_doubt: false,
-            };
             // A retry that finds a decision does not wait, since the attempt in the lead has most likely ended.
             let has_bid = progress.lead.is_some_and(|it| it.attempt == attempt);
             return match may_wait && (has_bid || !standing.is_decided) {
                 true => Step::Wait(Vec::new()),
-                false => Step::Save(Some(bid), lines.clone()),
+                false => Step::Save(progress.bid_over(standing.lead), lines.clone()),
             };
         };
         if !(progress.lead == Some(lead) && progress.is_on_majority) {
-            return Step::Save(Some(lead), lines.clone());
+            return Step::Save(lead, lines.clone());
         }
-        let contest = self.contest(cart, lines);
+        let contest = self.contest(cart, standing);
         if lead.is_verdict {
-            // A lone attempt's bid has hidden the lines from every merge that it did not see then.
+            let is_late = Taking::has_answer_to(cart, &self.request);
+            // What it has ceded must be gone by the time that it answers without it.
+            if may_wait && !is_late && !contest.unanswered.is_empty() {
+                return Step::Wait(contest.unanswered);
+            }
+            // A lone attempt's bid has kept the lines from every merge that it did not see then.
             let is_exposed = contest.has_removal || contest.has_claim;
             let is_in_doubt = standing.is_in_doubt
                 || contest.is_shared
+                || (contest.has_removal && !is_late)
                 || (is_exposed && !standing.has_one_attempt);
             return Step::Answer { is_in_doubt };
         }
@@ -428,10 +470,11 @@ impl Checkout {
             true => without_lines(lines, &(&contest.lost | &contest.open)),
             false => lines.clone(),
         };
-        Step::Save(Some(verdict), lines)
+        Step::Save(verdict, lines)
     }
 
-    fn contest(&self, cart: &Row, lines: &Row) -> Contest {
+    fn contest(&self, cart: &Row, standing: &Standing) -> Contest {
+        let lines = &standing.lines;
         let among = |dots: &Row| {
             let shared = lines.without(&lines.without(&cart.and_twins(&lines.and_twins(dots))));
             let fields = shared
@@ -451,7 +494,10 @@ impl Checkout {
         };
         for rival in Taking::rivals(cart, &self.request) {
             contest.is_shared |= !among(&rival.answered).is_empty();
-            let shared = among(&rival.hidden);
+            let shared = among(&rival.held);
+            if !rival.has_answer && rival.held.without(&standing.bid_for) != rival.held {
+                contest.unanswered.push(*rival.request);
+            }
             if rival.is_decided || *rival.request < self.request {
                 contest.lost.extend(shared);
             } else if !shared.is_empty() {
@@ -466,6 +512,36 @@ impl Checkout {
 }
 
 impl Progress {
+    fn of(attempt: u64) -> Self {
+        Self {
+            attempt,
+            holds: Holds::new(attempt),
+            token: Row::default(),
+            lead: None,
+            is_on_majority: false,
+            is_cut_off: false,
+            is_inexact: false,
+        }
+    }
+
+    fn bid_over(&self, lead: Option<Ballot>) -> Ballot {
+        Ballot {
+            round: lead.map_or(0, |it| it.round.saturating_add(1)),
+            attempt: self.attempt,
+            is_verdict: false,
+            is_in_doubt: false,
+        }
+    }
+
+    fn outcome<Permit>(&self, found: Found, permit: Permit) -> Taken<Permit> {
+        let token = self.token.clone();
+        Taken {
+            found,
+            token,
+            permit,
+        }
+    }
+
     /// Whether no verdict can be had.
     fn must_give_up(&self, found: &Found, standing: &Standing) -> bool {
         found.degraded || self.is_cut_off || standing.lead.is_some_and(|it| it.round >= MOST_ROUNDS)

@@ -1,4 +1,4 @@
-//! The turns that a merge has at its carts' homes, from its last read until its write to each.
+//! The turns that a merge or a checkout has at its carts' homes, from its last read until its write to each.
 //!
 //! If its lines have changed by that read, it keeps the turns while it claims anew. Otherwise a busy guest could overtake it for ever.
 
@@ -23,6 +23,11 @@ impl Holds {
             failed_tries: 0,
             held: Vec::new(),
         }
+    }
+
+    /// Notes a turn that a claim has taken.
+    pub fn keep(&mut self, key: &Key, turn: InTurn) {
+        self.held.push((key.clone(), turn));
     }
 
     /// Holds each cart that has a home, and brings its read up to date. If this says no, it holds none, and they must be read again.

@@ -5,15 +5,15 @@ use std::cell::RefCell;
 use cartwheel_causal::{Change, Selection, TAKINGS_FIELD, Terms, details_of};
 use cartwheel_protocol::errands::checkout::{Checkout, Taken};
 use cartwheel_protocol::errands::merge::Merge;
-use cartwheel_protocol::{Found, Read};
-use cartwheel_sim::{Cluster, Host, cart, seconds};
+use cartwheel_protocol::{Edit, Found, Read, Request, Write};
+use cartwheel_sim::{Cluster, Host, cart, millis, seconds};
 
 use crate::merge_races::{Door, Errand, STEPS, login, run};
 use crate::merges::{read, save, shown};
 use crate::nine;
 
 /// No fewer than the requests of a checkout that meets no other.
-const CHECKOUT_STEPS: usize = 5;
+const CHECKOUT_STEPS: usize = 6;
 
 /// Each race has carts of its own, in one cluster.
 struct Shop {
@@ -484,7 +484,7 @@ fn attempts_at_a_checkout_that_read_different_lines_all_get_the_same() {
         for (numbers, dies) in [([1, 2, 3], false), ([3, 2, 1], false), ([3, 1, 2], true)] {
             let [key, _] = shop.carts();
             let order = checkout(&key, 7);
-            let answers = {
+            let (answers, fewest) = {
                 let cluster = &RefCell::new(&mut shop.cluster);
                 let mut doors = shop.hosts.map(|host| Door::new(cluster, host));
                 doors.iter_mut().for_each(|it| it.is_behind = true);
@@ -496,9 +496,17 @@ fn attempts_at_a_checkout_that_read_different_lines_all_get_the_same() {
                     save(&mut cluster.borrow_mut(), 0, cart(&key), None, pen);
                     attempt
                 });
+                let mut fewest = u64::MAX;
+                let mut look = || {
+                    let cart = read(&mut cluster.borrow_mut(), 0, &key).decoded;
+                    fewest = fewest.min(cart.quantity(b"pen"));
+                };
                 first.advance(i);
+                look();
                 second.advance(j);
+                look();
                 first.advance(k);
+                look();
                 let mut answers = vec![third.finish().unwrap()];
                 if dies {
                     first.advance(1);
@@ -508,7 +516,7 @@ fn attempts_at_a_checkout_that_read_different_lines_all_get_the_same() {
                 } else {
                     answers.extend(<[_; 2]>::from(race(first, second, [0; 3])));
                 }
-                answers
+                (answers, fewest)
             };
             let left = read(&mut shop.cluster, 0, &key).decoded;
             let retry = shop.check_out(0, &order);
@@ -520,10 +528,68 @@ fn attempts_at_a_checkout_that_read_different_lines_all_get_the_same() {
             }
             let left = [b"mug", b"pen"].map(|it| left.quantity(it));
             assert_eq!(left, [0, 3 - pens], "{case}");
+            assert!(fewest >= left[1], "{case}: a pen that stays was hidden");
             outcomes[pens as usize] += 1;
         }
     }
     assert!(outcomes.iter().all(|it| *it > 20), "{outcomes:?}");
+}
+
+/// Its lines stay in the cart until somebody wants them. They then go to the order that had reserved them.
+#[test]
+fn a_checkout_that_has_died_is_finished_by_the_next() {
+    let mut shop = Shop::open();
+    for (steps, next) in (2..CHECKOUT_STEPS).flat_map(|it| [(it, 1), (it, 9)]) {
+        let [key, _] = shop.carts();
+        let order = checkout(&key, 7);
+        {
+            let cluster = &RefCell::new(&mut shop.cluster);
+            let door = Door::new(cluster, shop.hosts[0]);
+            Errand::new(order.run(&door, shop.races << 40)).advance(steps);
+        }
+        assert_eq!(shop.shown(&key), "4 mug");
+        let second = sold(&shop.check_out(shop.hosts[0], &checkout(&key, next)));
+        assert_eq!(shop.shown(&key), "", "{steps} {next}");
+        assert_eq!(second + sold(&shop.check_out(0, &order)), 4);
+    }
+}
+
+/// An add in its data center begins after any of its requests.
+#[test]
+fn a_checkout_keeps_its_turn_until_its_lines_have_left() {
+    let mut shop = Shop::open();
+    for steps in 2..CHECKOUT_STEPS {
+        let [key, _] = shop.carts();
+        let (order, host) = (checkout(&key, 7), shop.hosts[0]);
+        let cluster = &RefCell::new(&mut shop.cluster);
+        let door = Door::new(cluster, host);
+        let mut taking = Errand::new(order.run(&door, shop.races << 40));
+        taking.advance(steps);
+        let (field, quantity) = (b"mug"[..].into(), 1);
+        let add = Write {
+            takes_turn: true,
+            ..Write::of(
+                cart(&key),
+                Edit::Cart(vec![Change::Add { field, quantity }]),
+            )
+        };
+        cluster
+            .borrow_mut()
+            .begin_unrecorded(host, Request::Write(add));
+        cluster.borrow_mut().run_for(millis(60));
+        assert_eq!(
+            shown(&mut cluster.borrow_mut(), host, &key),
+            "4 mug",
+            "{steps}"
+        );
+        assert_eq!(sold(&taking.finish().unwrap().found), 4);
+        cluster.borrow_mut().run_for(millis(100));
+        assert_eq!(
+            shown(&mut cluster.borrow_mut(), host, &key),
+            "1 mug",
+            "{steps}"
+        );
+    }
 }
 
 /// Only the large side has the pen, and nobody knows which answer the shop has.
