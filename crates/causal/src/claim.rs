@@ -507,6 +507,16 @@ fn replaceable<'a>(mut ours: Vec<&'a Entry>, rivals: &[&Entry]) -> Vec<&'a Entry
     ours
 }
 
+impl Row {
+    /// Whether some `ended` dots finish a merge out of this cart, and it has seen every line that the merge has claimed.
+    pub fn knows_the_lines_moved_with(&self, ended: &Self) -> bool {
+        let mut claims = claims_in(self)
+            .filter(|it| ended.has_seen(it.dot))
+            .peekable();
+        claims.peek().is_some() && claims.all(|it| it.claim.dots.without(self).is_empty())
+    }
+}
+
 fn claims_in(guest: &Row) -> impl Iterator<Item = Entry> {
     let claims = guest.live_runs().filter(|(label, _)| label.field == CLAIMS);
     claims.filter_map(|(label, dot)| {

@@ -232,7 +232,11 @@ fn fields_of(dots: &Row, copy: &Row) -> Vec<u8> {
             .0
             .to_be_bytes()[1]
     };
-    match named().count() <= MOST_FIELDS && Row::killing(named().map(|it| it.1)).covers(dots) {
+    // A merge also kills dots that were never lines.
+    let are_all_known = || {
+        Row::killing(named().map(|it| it.1)).covers(dots) || copy.knows_the_lines_moved_with(dots)
+    };
+    match named().count() <= MOST_FIELDS && are_all_known() {
         true => named().map(|it| hash(it.0)).collect(),
         false => Vec::new(),
     }
