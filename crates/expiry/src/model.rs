@@ -563,6 +563,14 @@ fn a_split_loses_no_add_that_one_redis_keeps() {
     (0..SEEDS).for_each(|seed| split_against_redis(seed, false));
 }
 
+/// A longer search found these.
+#[test]
+fn a_deadline_whose_read_has_the_shadows_of_a_checkout_and_not_its_record_takes_no_later_add() {
+    for seed in [12660, 43704, 76863, 139116] {
+        split_against_redis(FIRST_WITH_CHECKOUTS + seed, true);
+    }
+}
+
 #[test]
 fn links_that_change_with_each_request_lose_no_add_that_one_redis_keeps() {
     (0..SEEDS).for_each(|seed| split_against_redis(seed, true));

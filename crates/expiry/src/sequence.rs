@@ -29,6 +29,19 @@ fn is_in_sequence(row: &Row) -> bool {
     count == 0 || next_alone.is_some() || number(row, Lane::LAST_PLACE) == count
 }
 
+/// Whether it lacks a trace that one of its own has followed.
+pub(super) fn has_a_gap(row: &Row) -> bool {
+    let lanes = row.traces_of_removals();
+    let places = lanes.spans().filter_map(|it| {
+        Trace::holding(Span {
+            start: it.end - 1,
+            ..it
+        })
+    });
+    let last = places.map(|it| it.place_in_its_lane() + 1).max();
+    row.count_traces().0 < number(row, Lane::LAST_PLACE).max(last.unwrap_or(0))
+}
+
 /// Whether every removal that a deadline has not `listed` is in the row's last sequence.
 pub(super) fn is_unbroken_since(listed: &Row, row: &Row) -> bool {
     is_in_sequence(row)

@@ -57,7 +57,13 @@ impl Record for Step {
 /// What a deadline lists, if every write that it has missed must have a trace: the traces and shadows in its writer's row, and a mark of that.
 pub(super) fn listed_traces(row: &Row) -> Row {
     let mark = Row::killing([Trace::reserved().dots()]);
-    Row::merge_all(&mut [row.traces_of_removals(), row.dead().shadows(), mark])
+    if sequence::has_a_gap(row) {
+        return mark;
+    }
+    // A clear repeats the shadows of a checkout, and not the record that hides its lines.
+    let is_whole = |_: &Row| !row.was_emptied_of(&dots_of_lines(&row.hiding_moves()));
+    let shadows = Some(row.dead().shadows()).filter(|it| !it.is_empty() && is_whole(it));
+    Row::merge_all(&mut [row.traces_of_removals(), shadows.unwrap_or_default(), mark])
 }
 
 /// The steps in a row, whose moved lines are hidden.
