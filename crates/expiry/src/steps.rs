@@ -38,8 +38,8 @@ const MOST_FIELDS: usize = 16;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Step {
     ended: Row,
-    /// One byte of the hash of each field that it ended, unless they are many or unknown. That is too little to tell a name by.
-    fields: Vec<u8>,
+    /// One byte of the hash of each line that it ended, unless they are many or unknown. That is too little to tell a name by.
+    fields: Option<Vec<u8>>,
     /// Some of those dots had twins.
     has_twins: bool,
     left: Row,
@@ -139,8 +139,8 @@ impl<'a> Past<'a> {
     fn may_end_twins(&self, (trace, one): &Numbered, (its_trace, other): &Numbered) -> bool {
         let are_concurrent =
             !one.known.has_seen(its_trace.dots()) && !other.known.has_seen(trace.dots());
-        let share_a_field = (one.fields.is_empty() || other.fields.is_empty())
-            || one.fields.iter().any(|it| other.fields.contains(it));
+        let share_a_field = (one.fields.as_ref().zip(other.fields.as_ref()))
+            .is_none_or(|(own, its)| own.iter().any(|it| its.contains(it)));
         let earlier = self
             .steps
             .iter()
@@ -230,7 +230,7 @@ impl Step {
     }
 }
 
-fn fields_of(dots: &Row, copy: &Row) -> Vec<u8> {
+fn fields_of(dots: &Row, copy: &Row) -> Option<Vec<u8>> {
     let named = || copy.live_stamps().filter(|it| dots.has_seen_any(it.1));
     let hash = |field| {
         derived_actor("cartwheel step", field, 0, None)
@@ -242,10 +242,8 @@ fn fields_of(dots: &Row, copy: &Row) -> Vec<u8> {
     let are_all_known = || {
         Row::killing(named().map(|it| it.1)).covers(dots) || copy.knows_the_lines_moved_with(dots)
     };
-    match named().count() <= MOST_FIELDS && are_all_known() {
-        true => named().map(|it| hash(it.0)).collect(),
-        false => Vec::new(),
-    }
+    let lines = || named().map(|it| it.0).filter(|it| makes_a_key(it));
+    (lines().count() <= MOST_FIELDS && are_all_known()).then(|| lines().map(hash).collect())
 }
 
 /// The lines that a cart has just after a `delta` has ended any. It `showed` these before.
@@ -320,7 +318,7 @@ impl Tracing {
         let mut step = Step::of(before, &delta.hiding_moves(), self.ended.clone(), now)?;
         step.has_twins |= self.step.as_ref().is_some_and(|it| it.has_twins);
         // An outline has no names.
-        step.fields = (self.step.iter().flat_map(|it| it.fields.clone())).collect();
+        step.fields = self.step.as_ref().and_then(|it| it.fields.clone());
         (self.step.as_ref() != Some(&step)).then(|| step.at(self.trace.for_amendment()))
     }
 }
