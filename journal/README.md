@@ -28,7 +28,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Cheaper stamps](cheaper-stamps.md): no sorts, which takes a fifth to a half off decoding, merging and encoding a row.
 - [Flags and drops](flags-and-drops.md): a degraded write says what a deadline may have missed.
 - [Carts that meet](carts-that-meet.md): a new line joins the one with the deadline, and a dropped deadline lends no time.
-- [Traces of removals](traces-of-removals.md): a cure for deadlines that a split drops, which is built and not yet in.
+- [Traces of removals](traces-of-removals.md): how a deadline outlives the lines that it saw, in a split.
 - [A renewal waits for a second owner](seconding-renewals.md): one that made no read is turned back if its cart has expired there.
 - [Missed deadlines](missed-deadlines.md): a checkout drops a renewal that it could not see, so that takes no later add.
 - [`expires_in` as one write](expires-in-as-one-write.md): the receipt covers the deadline, so a retry need not guess whether it was given.

@@ -92,6 +92,7 @@
 | **Bundle** | The sets of one request that has text or details. Of a field's concurrent sets, those in bundles *yield* to the latest of them. |
 | **Shadow** | A dead dot which says that an emptying, and no mere removal, ended the dot that it stands for. |
 | **Sign**, **flag**, **drop** | A dead dot which tells a deadline what it may have missed. A flag says that a degraded write ended a line or gave a deadline, and a drop that a deadline was killed. |
+| **Trace**, **step**, **sequence** | A trace is a dead dot that stands for one write which ends lines. A step says which lines it ended and left. Traces form a sequence if each knew of all before it. |
 | **Reprieve** | A note on details that a removal has left, which names the units for which it did. The details end when all of those are dead. |
 | **Burial** | A note in a row that some dots, which it has yet to see, are dead if they are in certain fields. |
 | **Unsettled** | Of an idempotency record on some node: not yet known there to be on a majority of the owners. It goes wherever its row goes. |
