@@ -1,6 +1,6 @@
-"""A tiny shop with one cart, a wish list and a front in each data center, on stock redis-py.
+"""A tiny shop with one shopper, and a front in each data center.
 
-Usage: shop.py LISTEN_HOST:PORT DC=REDIS_HOST:PORT...
+Usage: shop.py LISTEN_HOST:PORT DC=REDIS_HOST:PORT... or DC=http://HOST:PORT...
 """
 
 import sys
@@ -11,16 +11,16 @@ from pathlib import Path
 from string import Template
 from urllib.parse import parse_qsl
 
-from redis.backoff import ConstantBackoff
-from redis.cluster import RedisCluster
-from redis.connection import Connection
 from redis.exceptions import RedisClusterException, RedisError
-from redis.retry import Retry
+from stores import OverHttp, OverRedis
 
 CART = "shop:alice"
+GUEST = "shop:guest"
 WISHES = "shop:alice:wishes"
 SHELF = ["mug", "teapot", "tea", "biscuits"]
 PAGE = Template(Path(__file__).with_name("page.html").read_text())
+# By the ids of their lines, so that one which both sides of a split have sold is ordered once.
+orders = {}
 
 
 def button(label, **fields):
@@ -31,46 +31,56 @@ def button(label, **fields):
 
 
 def show(dc):
-    degraded, context, flat = stores[dc].execute_command("CART.GET", CART)
-    # The context goes into the page too: a button takes out what the shopper saw, and nothing newer.
+    cart, guest = stores[dc].read(CART), stores[dc].read(GUEST)
+    # The context goes into the page too: a button takes out or buys what the shopper saw, and nothing newer.
     lines = [
         f"<li><span>{quantity} × {escape(item)}</span>"
-        + button("One fewer", op="SET", item=item, quantity=quantity - 1, context=context)
-        + button("Remove", op="REMOVE", item=item, context=context)
-        for item, quantity in zip(flat[::2], flat[1::2])
+        + button("One fewer", op="change", item=item, quantity=quantity - 1, context=cart.context)
+        + button("Remove", op="change", item=item, quantity=0, context=cart.context)
+        + button("Buy", op="buy", item=item, context=cart.context)
+        for item, quantity in cart.items.items()
     ]
+    if lines:
+        lines.append("<li>" + button("Buy all", op="buy", context=cart.context))
+    brought = [f"<li>{escape(item)} ({quantity})" for item, quantity in guest.items.items()]
+    if brought:
+        brought.append("<li>" + button("Log in", op="log-in"))
     wishes = [
-        f"<li><span>♥ {escape(item)}</span>" + button("Forget", op="SREM", item=item)
-        for item in sorted(stores[dc].smembers(WISHES))
+        f"<li><span>♥ {escape(item)}</span>" + button("Forget", op="forget", item=item) for item in stores[dc].wishes(WISHES)
     ]
     shelf = [
-        f"<li><span>{item}</span>" + button("Add", op="ADD", item=item, quantity=1) + button("Wish", op="SADD", item=item)
+        f"<li><span>{item}</span>"
+        + button("Add", op="add", item=item)
+        + button("Add as a guest", op="add-as-guest", item=item)
+        + button("Wish", op="wish", item=item)
         for item in SHELF
     ]
     return PAGE.substitute(
         dc=dc,
         fronts=" ".join(f'<a href="/{name}">{name}</a>' for name in stores),
-        notice="<aside>This data center is cut off. Shop on: nothing will be lost.</aside>" if degraded else "",
+        notice="<aside>This data center is cut off. Shop on: nothing will be lost.</aside>" if cart.degraded else "",
         shelf="".join(shelf),
         wishes="".join(wishes) or "<li>Nothing yet.",
         cart="".join(lines) or "<li>Nothing yet.",
+        guest="".join(brought) or "<li>Nothing.",
+        orders="".join(f"<li>{escape(item)}: {quantity} ordered" for item, quantity in list(orders.values())) or "<li>None yet.",
     )
 
 
 def change(dc, form):
-    if form["op"] in ("SADD", "SREM"):
-        stores[dc].execute_command(form["op"], WISHES, form["item"])
-        return
-    options = ["ID", form["id"]] + (["CONTEXT", form["context"]] if "context" in form else [])
-    words = [form[name] for name in ("op", "item", "quantity") if name in form]
-    stores[dc].execute_command("CART.WRITE", CART, *options, *words)
-
-
-def accept_stale_reads(connection: Connection) -> None:
-    """A data center that is cut off then shows the wish list that it has, and not an error."""
-    connection.on_connect()
-    connection.send_command("CART.STALE", "ON")
-    connection.read_response()
+    store, item, key = stores[dc], form.get("item"), form["id"]
+    match form["op"]:
+        case "add" | "add-as-guest" as op:
+            store.add(CART if op == "add" else GUEST, item, key)
+        case "change":
+            store.change(CART, item, int(form["quantity"]), form["context"], key)
+        case "log-in":
+            store.log_in(CART, GUEST, key)
+        case "buy":
+            for line, item, quantity in store.buy(CART, item, form["context"], key):
+                orders[line] = max(orders.get(line, ()), (item, quantity))
+        case op:
+            store.wish(WISHES, item, op == "wish")
 
 
 class Front(BaseHTTPRequestHandler):
@@ -91,7 +101,7 @@ class Front(BaseHTTPRequestHandler):
             return self.answer(303, "", Location="/" + next(iter(stores)))
         try:
             action(self.path[1:])
-        except (RedisError, RedisClusterException) as error:
+        except (RedisError, RedisClusterException, OSError) as error:
             self.answer(503, f"<p>{escape(str(error))}<p>Reload to try again.")
 
     def answer(self, status, page, **headers):
@@ -108,18 +118,7 @@ class Front(BaseHTTPRequestHandler):
 
 if __name__ == "__main__":
     fronts = (word.split("=") for word in sys.argv[2:])
-    stores = {
-        dc: RedisCluster.from_url(
-            f"redis://{address}",
-            decode_responses=True,
-            redis_connect_func=accept_stale_reads,
-            # By default it fetches the map only at every fifth MOVED, and so would not know that a node is back.
-            reinitialize_steps=1,
-            # By default its pauses grow to a second, and outlast a stopped node's place in the map.
-            retry=Retry(ConstantBackoff(0.1), 30),
-        )
-        for dc, address in fronts
-    }
+    stores = {dc: OverHttp(address) if "://" in address else OverRedis(address) for dc, address in fronts}
     host, port = sys.argv[1].rsplit(":", 1)
     server = ThreadingHTTPServer((host, int(port)), Front)
     print(*(f"http://{host}:{server.server_port}/{dc}" for dc in stores), sep="\n", flush=True)

@@ -201,12 +201,16 @@ pub(crate) fn judge(overview: &Overview) -> Health {
     if below_quorum > 0 {
         let keys = share(below_quorum, overview);
         note(
-            Level::Impaired,
+            Level::Failing,
             format!(
-                "{keys} of the keys have fewer than {} owners up, so their reads are degraded.",
+                "{keys} of the keys have fewer than {} owners up, so their reads are degraded, and fail if they are strict, as Redis's are by default.",
                 shape.r
             ),
         );
+    }
+    if 2 * (by_owners_up[0] + below_quorum) > by_owners_up.iter().sum() {
+        let advice = "This side is cut off from most owners, and fails /health/reads: send shoppers to another data center if they can reach one.";
+        note(Level::Failing, advice.into());
     }
     for dc in &overview.datacenters {
         if let Some(reason) = coming_or_going(dc, overview) {

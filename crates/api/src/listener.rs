@@ -3,6 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -33,6 +34,8 @@ const MAX_BACKLOG: usize = 4096;
 const ACCEPTS_IN_A_TURN: u64 = 64;
 /// A stopping node's Redis ports stay open for this long, for the clients that have just been given a slot map with it.
 const LAST_CALL: Duration = Duration::from_millis(300);
+/// And for this long if a proxy has asked for the map. Envoy does so every five seconds, and nothing else moves it.
+const LAST_CALL_FOR_PROXIES: Duration = Duration::from_millis(6500);
 /// How long requests under way get to finish when the node stops.
 const DRAIN: Duration = Duration::from_secs(5);
 /// How long a closing connection's input is thrown away. Closing a socket with unread input resets it,
@@ -302,7 +305,13 @@ impl Listener {
         let mut stopping = std::pin::pin!(async {
             shared.store.handle.stopping().await;
             if matches!(protocol, Protocol::Redis) {
-                sleep(LAST_CALL).await;
+                let has_met_a_proxy = shared.store.has_met_a_proxy.load(Relaxed);
+                sleep(if has_met_a_proxy {
+                    LAST_CALL_FOR_PROXIES
+                } else {
+                    LAST_CALL
+                })
+                .await;
             }
         });
         let mut backlog = redis::Backlog::new(&shared.store.handle, listener.as_fd(), MAX_BACKLOG);

@@ -1,13 +1,19 @@
 //! The node, as the doors see it: checked requests in, signed answers out.
 
-use cartwheel_protocol::{Found, Level, Refusal, Reply, Request, Saved, Write};
+use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant};
+
+use cartwheel_protocol::{Found, Level, Node, Refusal, Reply, Request, Saved, Write};
 use cartwheel_ring::Key;
 use cartwheel_runtime::{Handle, Stopped};
+use tokio::sync::Mutex;
 
 use crate::check::{Checker, Wrong};
 use crate::limits::Client;
 use crate::merge::Inexact;
 use crate::redis::{Gates, Scripts, SharedMap};
+
+const VERDICT_LASTS: Duration = Duration::from_millis(200);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -73,6 +79,9 @@ pub struct Store {
     pub(crate) scripts: Scripts,
     pub(crate) slot_map: SharedMap,
     pub(crate) http_map: SharedMap,
+    pub(crate) proxy_map: SharedMap,
+    pub(crate) has_met_a_proxy: AtomicBool,
+    could_read: Mutex<Option<(Instant, bool)>>,
 }
 
 impl Store {
@@ -88,11 +97,25 @@ impl Store {
             scripts: Scripts::default(),
             slot_map: SharedMap::for_redis(),
             http_map: SharedMap::for_http(),
+            proxy_map: SharedMap::for_proxies(),
+            has_met_a_proxy: AtomicBool::new(false),
+            could_read: Mutex::default(),
         }
     }
 
     pub async fn write(&self, client: &Client, write: Write) -> Result<Saved, Failure> {
         saved(client.call(&self.handle, Request::Write(write)).await)
+    }
+
+    /// Whether this node's reads are, as a rule, not degraded. Anyone may ask, so the node is asked only now and then.
+    pub async fn can_read(&self) -> Result<bool, Stopped> {
+        let mut latest = self.could_read.lock().await;
+        if let Some((_, verdict)) = latest.filter(|(then, _)| then.elapsed() < VERDICT_LASTS) {
+            return Ok(verdict);
+        }
+        let verdict = self.handle.with_node(Node::can_read_most_keys).await?;
+        *latest = Some((Instant::now(), verdict));
+        Ok(verdict)
     }
 
     /// Refuses what a node of the last release could not take part in.

@@ -42,7 +42,11 @@ func repeat(ctx context.Context, store *redis.ClusterClient, send func(context.C
 func add(ctx context.Context, store *redis.ClusterClient, cart, item string, quantity any) (total int64, err error) {
 	key := uuid.NewString()
 	err = repeat(ctx, store, func(ctx context.Context) error {
-		total, err = store.Do(ctx, "CART.ADD", cart, item, quantity, "ID", key).Int64()
+		command := redis.NewIntCmd(ctx, "CART.ADD", cart, item, quantity, "ID", key)
+		// So that it goes to the cart's owner.
+		command.SetFirstKeyPos(1)
+		_ = store.Process(ctx, command)
+		total, err = command.Result()
 		return err
 	})
 	if errors.Is(err, redis.Nil) {

@@ -3,7 +3,14 @@
 import { randomUUID } from "node:crypto";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Cluster } from "ioredis";
+import { Cluster, Command } from "ioredis";
+
+// Sends one of Cartwheel's own commands to its key's owner. ioredis does not know where their keys are, and would choose any node.
+function send(store, name, key, ...words) {
+  const command = new Command(name, [key, ...words], { replyEncoding: "utf8" });
+  command.getKeys = () => [key];
+  return store.sendCommand(command);
+}
 
 // Adds once, however often it is sent. Returns the line's quantity.
 async function add(store, cart, item, quantity) {
@@ -11,8 +18,7 @@ async function add(store, cart, item, quantity) {
   const giveUp = Date.now() + 60_000; // well within the two minutes that a key is remembered
   for (;;) {
     try {
-      // ioredis cannot find the key of a command that it does not know, so this goes to any node.
-      return await store.call("CART.ADD", cart, item, quantity, "ID", key);
+      return await send(store, "CART.ADD", cart, item, quantity, "ID", key);
     } catch (error) {
       const isFinal = error.name === "ReplyError" && !error.message.startsWith("UNCONFIRMED");
       if (isFinal || Date.now() > giveUp) throw error;

@@ -10,7 +10,7 @@ use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::uri::Authority;
 use axum::http::{HeaderValue, Method, Request, StatusCode, Version};
 
-use super::{Problem, QUORUM_PATH, READY_PATH, STOPPABLE_PATH, batch};
+use super::{Problem, QUORUM_PATH, READS_PATH, READY_PATH, STOPPABLE_PATH, batch};
 use crate::Options;
 use crate::auth::{Proof, Role};
 use crate::limits::Rejection;
@@ -130,7 +130,12 @@ fn text(value: &[u8]) -> &str {
 fn role_for(method: &Method, path: &str) -> Option<Role> {
     let is_open = matches!(
         path,
-        "/" | READY_PATH | QUORUM_PATH | STOPPABLE_PATH | "/openapi.json" | "/favicon.ico"
+        "/" | READY_PATH
+            | QUORUM_PATH
+            | READS_PATH
+            | STOPPABLE_PATH
+            | "/openapi.json"
+            | "/favicon.ico"
     ) || path.starts_with("/dashboard/");
     match *method {
         Method::GET | Method::HEAD if is_open => None,

@@ -85,6 +85,7 @@ pub(crate) fn router(shared: &Arc<Shared>, admin: OpenApiRouter) -> Router {
         ))
         .routes(routes!(ready))
         .routes(routes!(quorum))
+        .routes(routes!(reads))
         .with_state(shared.clone())
         .merge(admin)
         .split_for_parts();
@@ -123,6 +124,7 @@ pub(crate) fn router(shared: &Arc<Shared>, admin: OpenApiRouter) -> Router {
 
 const READY_PATH: &str = "/health/ready";
 const QUORUM_PATH: &str = "/health/quorum";
+const READS_PATH: &str = "/health/reads";
 /// The admin API serves this one.
 pub const STOPPABLE_PATH: &str = "/health/stoppable";
 
@@ -167,7 +169,7 @@ async fn ready(State(shared): State<Arc<Shared>>) -> Result<Json<Ready>, Problem
 
 /// Whether this node can save a write
 ///
-/// Point a load balancer's health check here.
+/// Point the health check of a load balancer within a data center here.
 #[utoipa::path(get, path = QUORUM_PATH, tag = "health", responses(
     (status = 200, body = Ready, description = "It serves, and reaches W nodes"),
     (status = 503, body = Problem, content_type = "application/problem+json", description = "It does not"),
@@ -184,6 +186,23 @@ async fn quorum(State(shared): State<Arc<Shared>>) -> Result<Json<Ready>, Proble
         false => Err(Problem::new(
             StatusCode::SERVICE_UNAVAILABLE,
             "this node reaches too few others to save a write; use another",
+        )),
+    }
+}
+
+/// Whether this node can save a write, and read most keys without being degraded
+///
+/// Point the health check of a load balancer that chooses between data centers here. It fails within 5 s of a cut.
+#[utoipa::path(get, path = READS_PATH, tag = "health", responses(
+    (status = 200, body = Ready, description = "It reaches W nodes, and R owners of at least half the keys"),
+    (status = 503, body = Problem, content_type = "application/problem+json", description = "It does not"),
+))]
+async fn reads(State(shared): State<Arc<Shared>>) -> Result<Json<Ready>, Problem> {
+    match shared.store.can_read().await? {
+        true => quorum(State(shared)).await,
+        false => Err(Problem::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "this node reaches too few owners of most keys, so its reads may be stale; use another data center if one is in reach",
         )),
     }
 }

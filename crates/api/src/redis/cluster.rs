@@ -4,6 +4,7 @@
 //! on one that names a dead node, so every slot goes to the first live member with a claim to it.
 
 use std::fmt::Write;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use cartwheel_commands::Reply;
@@ -24,6 +25,8 @@ pub const MAP_GUESS_BYTES: usize = 80 * SLOTS as usize;
 #[derive(Debug, Clone, Copy)]
 pub enum Question {
     Slots,
+    /// The same, from a [proxy](Self::note_nameless_client).
+    SlotsOfAProxy,
     Shards,
     Nodes,
     Info,
@@ -50,13 +53,30 @@ impl Question {
         }))
     }
 
+    /// Envoy gives `MOVED` to its own clients, so it is told the plain ports, and fetches the map every few seconds instead. It is
+    /// known by these words in lower case, on a connection that has named no library. An old client that is mistaken for it
+    /// loses only the news of changes.
+    pub fn note_nameless_client(&mut self, name: &[u8], args: Args) {
+        if name == b"cluster" && args == [b"slots"] {
+            *self = Self::SlotsOfAProxy;
+        }
+    }
+
     pub async fn run(self, store: &Store, reply: &mut Reply) -> Result<(), Failure> {
         let map = async || (store.slot_map.get(&store.handle).await).or(Err(Failure::ReadStopped));
         match self {
             Self::Slots => slots(&*map().await?, reply),
+            Self::SlotsOfAProxy => {
+                store.has_met_a_proxy.store(true, Relaxed);
+                let map = store.proxy_map.get(&store.handle).await;
+                slots(&*map.or(Err(Failure::ReadStopped))?, reply)
+            }
             Self::Shards => shards(&map().await?.masters, reply),
             Self::Nodes => _ = reply.text(&nodes(&map().await?.masters)),
-            Self::Info => _ = reply.text(&info(&*map().await?)),
+            Self::Info => {
+                let can_read = store.can_read().await.or(Err(Failure::ReadStopped))?;
+                reply.text(&info(&*map().await?, can_read));
+            }
             Self::MyId => _ = reply.optional(map().await?.masters.first().map(|me| &me.id)),
             Self::KeySlot(slot) => _ = reply.integer(slot),
         }
@@ -237,7 +257,12 @@ fn nodes(masters: &[Master]) -> String {
     text
 }
 
-fn info(map: &SlotMap) -> String {
+fn info(map: &SlotMap, can_read: bool) -> String {
+    let reads = if can_read && map.can_save_writes {
+        "ok"
+    } else {
+        "fail"
+    };
     let size = map.masters.len();
     // Clients turn away from a node that has failed. With no other to go to, they would lose its stale reads too.
     let state = if map.can_save_writes || size <= 1 {
@@ -248,6 +273,6 @@ fn info(map: &SlotMap) -> String {
     format!(
         "cluster_state:{state}\r\ncluster_slots_assigned:{SLOTS}\r\ncluster_slots_ok:{SLOTS}\r\n\
          cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{size}\r\n\
-         cluster_size:{size}\r\ncluster_current_epoch:1\r\ncluster_my_epoch:1\r\n"
+         cluster_size:{size}\r\ncluster_current_epoch:1\r\ncluster_my_epoch:1\r\ncluster_reads:{reads}\r\n"
     )
 }

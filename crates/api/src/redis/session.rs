@@ -42,6 +42,8 @@ pub struct Session<'a> {
     /// From `MULTI` until `EXEC` or `DISCARD`.
     transaction: Option<Transaction>,
     watched: Vec<Watched>,
+    /// It has sent `HELLO` or `CLIENT SETINFO`.
+    is_a_library: bool,
     /// Present on the cluster port.
     redirects: Option<Redirects<'a>>,
     /// No more commands are to be taken.
@@ -61,6 +63,7 @@ impl<'a> Session<'a> {
             wants_another_database: false,
             transaction: None,
             watched: Vec::new(),
+            is_a_library: false,
             redirects,
             is_over: false,
         }
@@ -181,6 +184,8 @@ impl<'a> Session<'a> {
             Some(Command::Node(mut work)) => {
                 if let Work::Spanning(Spanning::Watch(more), _) = &mut work {
                     watch::remember(&mut self.watched, more)?;
+                } else if let (Work::Cluster(question), false) = (&mut work, self.is_a_library) {
+                    question.note_nameless_client(name, args);
                 }
                 Ok(Some(work))
             }
@@ -409,6 +414,7 @@ impl<'a> Session<'a> {
             self.reject_stranger(reply);
             return Ok(());
         }
+        self.is_a_library = true;
         (self.protocol, *reply) = (protocol, Reply::new(protocol));
         reply
             .map(7)
@@ -439,6 +445,7 @@ impl<'a> Session<'a> {
                 self.set_name(name).map(|()| reply.status("OK"))?
             }
             [what, attribute, value] if is(what, "setinfo") => {
+                self.is_a_library = true;
                 if let Some(redirects) = &mut self.redirects {
                     redirects.library.learn(attribute, value);
                 }

@@ -10,6 +10,7 @@ mod data_tools;
 mod details;
 mod expiry;
 mod export_moves;
+mod failover;
 mod feed;
 mod full_carts;
 mod http;

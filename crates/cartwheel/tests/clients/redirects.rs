@@ -3,10 +3,10 @@
 use std::net::SocketAddr;
 
 use anyhow::{Result, ensure};
-use cartwheel_harness::Cluster;
+use cartwheel_harness::{Cluster, Spec};
 
 use crate::resp::Redis;
-use crate::{NODE, redis, three_nodes};
+use crate::{BINARY, NODE, redis, three_nodes};
 
 pub fn cluster_port(cluster: &Cluster, name: &str) -> SocketAddr {
     let plain = cluster.node(name).redis_addr;
@@ -63,5 +63,40 @@ fn commands_that_are_not_awaited_keep_their_order_only_on_one_connection() -> Re
         new.call("LRANGE k 0 -1")
     })?;
     assert_eq!(list.to_string(), "[3 1 2]");
+    Ok(())
+}
+
+/// Envoy passes `MOVED` on, and fetches the map only every five seconds.
+#[test]
+fn a_proxy_is_told_the_plain_ports_and_a_stopping_node_serves_it_until_its_next_map() -> Result<()>
+{
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
+    let address = cluster.node(NODE).redis_addr;
+    let names = |map: String, port: SocketAddr| map.contains(&format!(" :{} ", port.port()));
+    let [mut proxy, mut library] = [Redis::connect(address)?, Redis::connect(address)?];
+    library.call("CLIENT SETINFO LIB-NAME go-redis")?;
+    assert!(names(
+        library.say("cluster slots")?,
+        cluster_port(&cluster, NODE)
+    ));
+    assert!(names(
+        proxy.say("CLUSTER SLOTS")?,
+        cluster_port(&cluster, NODE)
+    ));
+    assert!(names(proxy.say("cluster slots")?, address));
+    let began = std::time::Instant::now();
+    let served_for = std::thread::scope(|scope| {
+        let stopping = scope.spawn(|| cluster.stop(NODE));
+        while proxy
+            .say("HINCRBY ada mug 1")
+            .is_ok_and(|it| it.starts_with(':'))
+        {}
+        let served_for = began.elapsed();
+        stopping.join().unwrap().map(|_| served_for)
+    })?;
+    assert!(served_for.as_secs() >= 6, "{served_for:?}");
     Ok(())
 }

@@ -366,7 +366,8 @@ impl Window {
     /// Presses a button on the page as it was last loaded.
     fn press(&mut self, label: &str, item: &str) -> Result<()> {
         let is_it = |form: &&str| {
-            form.contains(&format!(">{label}<")) && form.contains(&format!("\"{item}\""))
+            let names_it = item.is_empty() || form.contains(&format!("\"{item}\""));
+            form.contains(&format!(">{label}<")) && names_it
         };
         let form = self
             .page
@@ -445,6 +446,70 @@ fn two_windows_of_the_storefront_edit_one_cart_across_a_cut() -> Result<()> {
             );
         }
         Ok(())
+    })
+}
+
+/// Each side logs a guest in, edits, wishes and buys, while another window adds what she has not seen.
+fn make_a_whole_journey_on_both_sides_of_a_cut(
+    address: fn(&Cluster, &str) -> String,
+) -> Result<()> {
+    let mut cluster = Cluster::start(Spec::new(BINARY))?;
+    let fronts =
+        ["east", "west"].map(|dc| format!("{dc}={}", address(&cluster, &format!("{dc}-1"))));
+    let arguments = ["examples/storefront/shop.py", "127.0.0.1:0"];
+    let mut shop = Program::start(with_client("python").args(arguments).args(fronts))?;
+    let urls = [shop.hear()?, shop.hear()?];
+    cluster.cut_off(&cluster.names_in("west"))?;
+    for (url, [item, other]) in urls.iter().zip([["mug", "teapot"], ["tea", "biscuits"]]) {
+        let (mut window, mut phone) = (Window::open(url)?, Window::open(url)?);
+        let steps = [
+            ("Add as a guest", item),
+            ("Add", item),
+            ("Add", item),
+            ("Log in", ""),
+        ];
+        for (label, item) in
+            steps
+                .into_iter()
+                .chain([("One fewer", item), ("Wish", item), ("Add", other)])
+        {
+            window.reload()?;
+            window.press(label, item)?;
+        }
+        assert_has(window.reload()?, &format!("2 × {item}<"));
+        phone.reload()?;
+        phone.press("Add", other)?;
+        window.press("Buy", item).and(window.press("Buy all", ""))?;
+        window.press("Buy all", "")?;
+    }
+    cluster.heal()?;
+    cluster.wait_for("both windows to show what is left", |_| {
+        for url in &urls {
+            let page = Window::open(url)?.reload()?.to_owned();
+            let orders = ["mug: 2", "tea: 2", "teapot: 1", "biscuits: 1"];
+            let left = ["1 × teapot", "1 × biscuits", "♥ mug", "♥ tea<"];
+            ensure!(
+                orders.iter().chain(&left).all(|it| page.contains(it)),
+                "{page}"
+            );
+            ensure!(
+                page.matches('×').count() == 2 && !page.contains("Log in"),
+                "{page}"
+            );
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn the_storefront_sells_on_both_sides_of_a_cut_through_redis() -> Result<()> {
+    make_a_whole_journey_on_both_sides_of_a_cut(|it, node| it.node(node).redis_addr.to_string())
+}
+
+#[test]
+fn the_storefront_sells_on_both_sides_of_a_cut_over_http() -> Result<()> {
+    make_a_whole_journey_on_both_sides_of_a_cut(|it, node| {
+        format!("http://{}", it.node(node).http_addr)
     })
 }
 

@@ -1,5 +1,6 @@
 //! What the front doors ask of a node beside clients' requests.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cartwheel_causal::Timestamp;
@@ -9,7 +10,54 @@ use super::Node;
 use crate::membership::ping;
 use crate::{Fate, FeedLog, Ports, Time};
 
+/// So many members of a data center are enough to find all of it silent.
+const HAILED_IN_EACH: usize = 6;
+/// About so many partitions stand for all.
+const SAMPLED: usize = 256;
+
 impl Node {
+    /// Whether at least half of the keys have R owners in reach. With fewer, its clients are better off in another data center.
+    ///
+    /// It hails a few members of each, so that a node with no clients finds a cut, and its end, by the next calls.
+    pub fn can_read_most_keys(&mut self, now: Time) -> bool {
+        let mut by_dc = BTreeMap::<_, Vec<_>>::new();
+        for &member in self
+            .local
+            .view
+            .present()
+            .iter()
+            .filter(|it| **it != self.id())
+        {
+            by_dc
+                .entry(self.local.view.dc_of(member))
+                .or_default()
+                .push(member);
+        }
+        for members in by_dc.values_mut() {
+            let first = self.id().0 as usize % members.len();
+            members.rotate_left(first);
+            let spread = members
+                .iter()
+                .step_by((members.len() / HAILED_IN_EACH).max(1));
+            spread
+                .take(HAILED_IN_EACH)
+                .for_each(|it| self.hail(now, *it));
+        }
+        let local = &self.local;
+        let answers = |owner: &&NodeId| match **owner == local.me {
+            true => local.store.is_open(),
+            false => local.is_reachable(**owner) && !local.peers.lacks_disk(**owner),
+        };
+        let step = self.layout().all_partitions().count().div_ceil(SAMPLED);
+        let (mut readable, mut sampled) = (0, 0);
+        for partition in self.layout().all_partitions().step_by(step) {
+            let in_reach = self.ring().owners(partition).iter().filter(answers).count();
+            readable += usize::from(in_reach >= local.settings.r);
+            sampled += 1;
+        }
+        self.is_founded() && 2 * readable >= sampled
+    }
+
     /// Pings a member, unless it owes an answer already.
     pub fn hail(&mut self, now: Time, member: NodeId) {
         self.begin(now);

@@ -1,0 +1,142 @@
+//! What docs/failover.md advises, with HAProxy and redis-py.
+
+use std::net::{SocketAddr, TcpListener};
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::{Client, Cluster, Spec};
+
+use crate::resp::Redis;
+use crate::stock::{Program, with_client};
+use crate::{BINARY, NODE, assert_has, redis};
+
+/// Carts may be stale, and sessions may not.
+fn six_nodes() -> Result<Cluster> {
+    let cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        node_args: vec!["--redis-stale-prefix=cart:".into()],
+        ..Spec::new(BINARY)
+    })?;
+    redis(&cluster)?.pipeline(&["CART.ADD cart:ada mug 1 W 3", "SET session ada"])?;
+    Ok(cluster)
+}
+
+fn wait_for_health(cluster: &mut Cluster, due: &[(&str, u16)]) -> Result<()> {
+    cluster.wait_for("the checks to say so", |cluster| {
+        for (node, status) in due {
+            ensure!(
+                cluster.client(node).get("/health/reads")?.status == *status,
+                "{node}"
+            );
+            let info = Redis::connect(cluster.node(node).redis_addr)?.say("CLUSTER INFO")?;
+            ensure!(
+                info.contains("cluster_reads:ok") == (*status == 200),
+                "{node}"
+            );
+        }
+        Ok(())
+    })
+}
+
+fn kill_all_but_the_west(cluster: &mut Cluster) -> Result<()> {
+    let others = [cluster.names_in("east"), cluster.names_in("central")].concat();
+    others.iter().try_for_each(|it| cluster.kill(it))
+}
+
+#[test]
+fn only_a_side_that_is_cut_off_says_that_it_cannot_read() -> Result<()> {
+    let mut cluster = six_nodes()?;
+    cluster.cut_off(&cluster.names_in("west"))?;
+    wait_for_health(
+        &mut cluster,
+        &[
+            ("west-1", 503),
+            ("west-2", 503),
+            (NODE, 200),
+            ("central-1", 200),
+        ],
+    )?;
+    let west = &mut cluster.client("west-1");
+    assert_eq!(west.get("/health/quorum")?.status, 200);
+    let health = &west.get("/v1/admin/overview")?.json()?["health"];
+    assert_eq!(health["level"], "failing");
+    assert_has(&health["reasons"], "send shoppers to another data center");
+    cluster.heal()?;
+    cluster.kill("east-2")?;
+    cluster.wait_for("the death to be noticed", |cluster| {
+        ensure!(
+            cluster
+                .client(NODE)
+                .metric("cartwheel_unreachable_members", &[])?
+                == 1.0
+        );
+        Ok(())
+    })?;
+    wait_for_health(
+        &mut cluster,
+        &[("west-1", 200), ("west-2", 200), (NODE, 200)],
+    )
+}
+
+#[test]
+fn haproxy_moves_shoppers_off_a_cut_off_side_unless_no_other_is_in_reach() -> Result<()> {
+    let mut cluster = six_nodes()?;
+    let free = || TcpListener::bind((cluster.node(NODE).redis_addr.ip(), 0))?.local_addr();
+    let [for_redis, for_http]: [SocketAddr; 2] = [free()?, free()?];
+    let mut haproxy = with_client("haproxy");
+    haproxy.args(["-db", "-q", "-f", "examples/failover/haproxy.cfg"]);
+    haproxy.env("LISTEN_REDIS", for_redis.to_string());
+    haproxy.env("LISTEN_HTTP", for_http.to_string());
+    for name in cluster.names() {
+        let (node, name) = (cluster.node(&name), name.to_uppercase().replace('-', "_"));
+        haproxy.env(format!("{name}_HTTP"), node.http_addr.to_string());
+        haproxy.env(format!("{name}_REDIS"), node.redis_addr.to_string());
+    }
+    let _haproxy = Program::start(&mut haproxy)?;
+    let is_served_in = |cluster: &mut Cluster, dc: &str, session: &str| {
+        cluster.wait_for("HAProxy to choose", |_| {
+            let node = Client::new(for_http).get("/v1/admin/overview")?.json()?["node"].to_string();
+            ensure!(node.contains(dc), "{node}");
+            let replies =
+                Redis::connect(for_redis)?.pipeline(&["HGET cart:ada mug", "GET session"])?;
+            ensure!(replies[0].to_string() == "1" && replies[1].to_string().starts_with(session));
+            Ok(())
+        })
+    };
+    is_served_in(&mut cluster, "west", "ada")?;
+    cluster.cut_off(&cluster.names_in("west"))?;
+    is_served_in(&mut cluster, "east", "ada")?;
+    cluster.heal()?;
+    is_served_in(&mut cluster, "west", "ada")?;
+    kill_all_but_the_west(&mut cluster)?;
+    is_served_in(&mut cluster, "west", "-CLUSTERDOWN_READ")?;
+    assert_has(
+        Redis::connect(for_redis)?.say("CART.WRITE cart:ada ADD pen 1")?,
+        "[:1 ",
+    );
+    Ok(())
+}
+
+#[test]
+fn redis_py_moves_shoppers_off_a_cut_off_side_unless_no_other_is_in_reach() -> Result<()> {
+    let mut cluster = six_nodes()?;
+    let addresses = ["west-1", NODE].map(|it| cluster.node(it).redis_addr.to_string());
+    let mut shop = Program::start(
+        with_client("python")
+            .arg("examples/failover/multidb.py")
+            .args(addresses),
+    )?;
+    let mut gets = |cluster: &mut Cluster, command: &str, due: &str| {
+        cluster.wait_for("redis-py to choose", |_| {
+            let reply = shop.tell(command).and_then(|()| shop.hear())?;
+            ensure!(reply.contains(due), "{reply}");
+            Ok(())
+        })
+    };
+    gets(&mut cluster, "GET session", "ada")?;
+    cluster.cut_off(&cluster.names_in("west"))?;
+    redis(&cluster)?.call("SET session bob")?;
+    gets(&mut cluster, "GET session", "bob")?;
+    kill_all_but_the_west(&mut cluster)?;
+    gets(&mut cluster, "CART.GET cart:ada", "[1, ")?;
+    gets(&mut cluster, "HGET cart:ada mug", "1")
+}
