@@ -54,7 +54,7 @@ impl Node {
                 .note_revert(finding == Finding::Reverted);
             if finding == Finding::Reverted {
                 self.refuse_requests_under_way();
-                self.serve.note_revert(self.local.now);
+                self.serve.note_revert(&self.local.turn());
             }
             self.ask_who_holds();
         }

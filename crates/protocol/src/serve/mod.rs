@@ -44,7 +44,7 @@ pub(crate) use self::peers::{Duty, Holder, Life, Peers, Standing, Waiter};
 pub(crate) use self::poll::{Outlook, Poll};
 pub(crate) use self::read::{Cause, Reading, Repair, quorum};
 use self::replica::Replica;
-use self::reverts::{RevertSign, Reverts};
+use self::reverts::Reverts;
 pub(crate) use self::turn::Turn;
 pub(crate) use self::wake::Wake;
 use crate::message::Id;
@@ -111,7 +111,7 @@ impl Serve {
             Item::HandOver(partition, changed) => {
                 (self.handing).ask(turn, &mut self.turns, from, partition, changed)
             }
-            Item::Reverted(sign) => self.reverts.hear(turn.now, sign, false),
+            Item::Reverted(sign) => self.reverts.hear(turn, from, sign),
             Item::ShowState => turn.peers.show_state(from),
             Item::HandedOver(word) => turn.hear_of_handover(from, &word),
             Item::AreAddsAnswered(partition, last) => {
@@ -253,7 +253,9 @@ impl Serve {
         self.holdings.beat(turn);
         turn.peers.keepers.forget(turn.now);
         self.handing.forget(turn.now);
-        self.reverts.beat(turn);
+        if self.reverts.beat(turn) {
+            self.forget_actors();
+        }
     }
 
     pub fn note_pause(&mut self, now: Time, paused_for: Duration) {
@@ -276,8 +278,8 @@ impl Serve {
     }
 
     /// This node has found that it was put back to a memory snapshot.
-    pub fn note_revert(&mut self, now: Time) {
-        self.reverts.hear(now, RevertSign::Proof, true);
+    pub fn note_revert(&mut self, turn: &Turn) {
+        self.reverts.prove(turn, turn.store.stranded.drawn());
     }
 
     /// The keys whose copies here have been found full of gaps.

@@ -57,8 +57,9 @@ impl Commit {
 /// What a cursor that the log does not have shows of the log's past.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Fork {
-    /// The cursor's life has gone on without it.
+    /// The cursor's life has gone on without it. That is the present one, or an earlier.
     Reverted,
+    RevertedEarlier,
     /// That life ends before the cursor here, with these changes. The disk is an old copy, or was reverted and then restarted.
     Short(Vec<(RowId, Digest)>),
 }
@@ -290,7 +291,7 @@ impl Store {
             }
         })?;
         Ok(match is_passed {
-            true => Some(Fork::Reverted),
+            true => Some(Fork::RevertedEarlier),
             false => (!listed.is_empty()).then_some(Fork::Short(listed)),
         })
     }

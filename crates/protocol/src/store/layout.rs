@@ -1,7 +1,8 @@
 //! Every entry on the disk. Numbers in keys are big-endian, so that they sort.
 //!
 //! ```text
-//! '!'                                          1, for some hours after this node has proved a revert to a memory snapshot
+//! '!'                                          for some hours after this node has proved a revert, how many actors it had had
+//! '#' number:8                                 one of the last actors that this node has drawn
 //! 'a'                                          1, until the leaves that an audit grew are all stored
 //! 'b'                                          the extent of the change feed's entries, while it has a reader
 //! 'b' 0xfe stretch time number                 a change that a leaver has passed on to the feed; old ones have no stretch
@@ -42,6 +43,7 @@ use cartwheel_ring::{Key, Layout, NodeId, Partition};
 use crate::idempotency::IdempotencyId;
 
 pub const REVERTED: &[u8] = b"!";
+pub const ACTORS: u8 = b'#';
 pub const AUDITING: &[u8] = b"a";
 pub const FEED: u8 = b'b';
 pub const COMMITS: u8 = b'c';
@@ -85,6 +87,10 @@ pub fn row(cluster: &Layout, key: &Key) -> Bytes {
             &cluster.hash_of(key),
         ],
     )
+}
+
+pub fn actor(number: u64) -> Bytes {
+    join(ACTORS, &[&number.to_be_bytes()])
 }
 
 pub fn stranded(id: super::Digest) -> Bytes {

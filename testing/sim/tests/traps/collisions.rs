@@ -29,6 +29,13 @@ pub fn revert_with_the_witness(cluster: &mut Cluster, snapshot: impl Fn() -> Clu
     cluster.start(C);
 }
 
+/// C can catch up from B. It gives neither any rows, and does not show A the cursor that would have it take new actors.
+pub fn keep_the_lost_past_from_a(cluster: &mut Cluster) {
+    cluster.hold_if_any(|it| {
+        it.from == C && (it.answers_pull() || (it.to == A && it.is_background()))
+    });
+}
+
 /// The cart has a pen, and then this happens.
 pub fn snapshot_after(story: impl Fn(&mut Cluster)) -> Cluster {
     let mut cluster = at_snapshot(&cart("k"), 1);
@@ -147,7 +154,7 @@ fn a_read_that_finds_two_puts_with_one_dot_loses_neither() {
         let mut cluster = with_a_first_version(&key);
         cluster.save(A, &key, put(None, before));
         revert_with_the_witness(&mut cluster, || with_a_first_version(&key));
-        cluster.hold_if_any(|item| item.answers_pull() && item.from == C);
+        keep_the_lost_past_from_a(&mut cluster);
         cluster.run_for(seconds(2));
         cluster.isolate(&[C]);
         cluster.save(A, &key, put(None, after));
@@ -347,7 +354,7 @@ fn a_twin_that_comes_after_the_other_has_moved_counts_once() {
         idempotency_key: Some(1),
         ..add("mug", 1)
     };
-    cluster.hold_if_any(|item| item.answers_pull() && item.from == C);
+    keep_the_lost_past_from_a(&mut cluster);
     cluster.run_for(seconds(2));
     cluster.isolate(&[C]);
     cluster.run_for(seconds(3));

@@ -3,9 +3,11 @@
 
 use cartwheel_checker::{Change, OperationId, Read, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Kind, add, cart, millis, object, put, remove, seconds, set};
+use cartwheel_sim::{
+    Cluster, Host, Kind, Revert, add, cart, millis, object, put, remove, seconds, set,
+};
 
-use crate::collisions::{revert_with_the_witness, snapshot_after};
+use crate::collisions::{keep_the_lost_past_from_a, revert_with_the_witness, snapshot_after};
 use crate::known_issues::{A, B, C};
 use crate::unseen_reverts::{at_snapshot, in_the_end, on_every_owner};
 
@@ -75,8 +77,7 @@ fn a_set_keeps_its_line_although_the_reverted_nodes_restart_much_later() {
 fn a_set_keeps_its_line_although_a_read_is_the_first_to_merge_the_two_histories() {
     let key = cart("k");
     let mut cluster = reverted(&key);
-    // C comes to vote.
-    cluster.hold_if_any(|item| item.answers_pull() && item.from == C);
+    keep_the_lost_past_from_a(&mut cluster);
     cluster.run_for(seconds(4));
     strand_a_set(&mut cluster, &key);
     cluster.run_for(seconds(5));
@@ -145,27 +146,22 @@ fn deletion(context: OperationId) -> Write {
     }
 }
 
-fn put_everywhere(
-    cluster: &mut Cluster,
-    key: &Key,
-    context: OperationId,
-    value: &str,
-) -> OperationId {
-    let everywhere = Write {
-        w: 3,
-        ..put(Some(context), value)
-    };
-    cluster.save(A, key, everywhere)
-}
-
 /// Each copy then has one live that the other has dead, as a stranded put would leave them.
 #[test]
 fn siblings_that_are_deleted_on_two_sides_of_a_split_stay_so_after_a_revert() {
     let key = object("other");
-    let mut cluster = with_a_stranded_set(&cart("k"));
-    assert_keeps_its_line(&mut cluster, &cart("k"));
-    let nothing = cluster.read(A, &key);
-    let siblings = ["first", "second"].map(|it| put_everywhere(&mut cluster, &key, nothing, it));
+    let snapshot = || {
+        let mut cluster = at_snapshot(&cart("k"), 1);
+        let nothing = cluster.read(A, &key);
+        let siblings = ["first", "second"].map(|it| cluster.save(A, &key, put(Some(nothing), it)));
+        cluster.run_for(seconds(1));
+        assert!(cluster.run_until(seconds(1), |it| it.can_snapshot_machine(A)));
+        (cluster, siblings)
+    };
+    let (mut cluster, siblings) = snapshot();
+    cluster.run_for(seconds(2));
+    cluster.revert(A, snapshot().0, Revert::ClockRunsOn);
+    cluster.run_for(seconds(60));
     cluster.isolate(&[C]);
     cluster.run_for(seconds(15));
     cluster.save(A, &key, deletion(siblings[0]));
@@ -177,10 +173,15 @@ fn siblings_that_are_deleted_on_two_sides_of_a_split_stay_so_after_a_revert() {
 
 /// The delete's context leaves out the dead dots, which are many. So it leaves the first version on C's old disk, and the second
 /// looks stranded.
-#[test]
-fn a_deleted_version_stays_so_although_it_looks_stranded_beside_an_old_disk() {
-    let key = object("k");
-    let mut cluster = at_snapshot(&cart("other"), 1);
+fn delete_beside_an_old_disk(mut cluster: Cluster, home: Host) {
+    let key = object("doc");
+    let put_everywhere = |cluster: &mut Cluster, key, context, value: &str| {
+        let write = Write {
+            w: 3,
+            ..put(Some(context), value)
+        };
+        cluster.save(home, key, write)
+    };
     let nothing = cluster.read(A, &key);
     let first = put_everywhere(&mut cluster, &key, nothing, "first");
     cluster.run_for(seconds(2));
@@ -205,4 +206,17 @@ fn a_deleted_version_stays_so_although_it_looks_stranded_beside_an_old_disk() {
     cluster.run_for(seconds(60));
     let versions = in_the_end(&mut cluster, &key);
     assert_eq!(versions, "nothing", "a deleted version is back");
+}
+
+#[test]
+fn a_deleted_version_stays_so_although_it_looks_stranded_beside_an_old_disk() {
+    delete_beside_an_old_disk(at_snapshot(&cart("other"), 1), C);
+}
+
+/// The same node numbers the versions, but with actors that it has drawn since.
+#[test]
+fn a_deleted_version_that_looks_stranded_stays_so_after_an_earlier_revert() {
+    let mut cluster = with_a_stranded_set(&cart("k"));
+    assert_keeps_its_line(&mut cluster, &cart("k"));
+    delete_beside_an_old_disk(cluster, A);
 }

@@ -119,6 +119,9 @@ pub(super) fn grant(
     let needs: SmallVec<[&Need; 1]> = new_writes.flat_map(|(write, _)| &write.needs).collect();
     turn.counters.actors_retired += issuer.make_room();
     let dots = issuer.issue(turn.partition_of(key), key, &row, &needs, turn.entropy);
+    if let Some(actor) = issuer.drawn.take() {
+        turn.store.note_actor(turn.settings.level, actor);
+    }
     let receipts = issuer.issue_receipts(key, &row, keyed as u64);
     let mut receipts = receipts.into_iter().flat_map(|span| span.dots());
 

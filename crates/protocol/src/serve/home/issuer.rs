@@ -31,6 +31,8 @@ const MAX_OUTSTANDING_RUNS: usize = 256;
 pub(super) struct Issuer {
     actors: Map<Partition, InUse>,
     outstanding: Map<Key, (Partition, Row)>,
+    /// The last actor to be drawn, until it is taken.
+    pub drawn: Option<Actor>,
 }
 
 #[cfg_attr(test, derive(Clone, Hash))]
@@ -74,7 +76,11 @@ impl Issuer {
             true => Cow::Borrowed(row),
             false => Cow::Owned(row.merge(outstanding)),
         };
-        let mut fresh = || InUse::draw(rng);
+        let mut fresh = || {
+            let fresh = InUse::draw(rng);
+            self.drawn = Some(fresh.actor);
+            fresh
+        };
         let in_use = self.actors.entry(partition).or_insert_with(&mut fresh);
         let new_spans = loop {
             match known.next_dots(in_use.actor, &sorted) {

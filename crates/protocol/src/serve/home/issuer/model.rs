@@ -94,6 +94,7 @@ impl World {
         let Issuer {
             actors,
             outstanding,
+            drawn: _,
         } = &self.issuer;
         let issuer = (actors.get(&PARTITION), outstanding.get(key));
         std::hash::BuildHasher::hash_one(
