@@ -108,6 +108,7 @@ Our checkouts, expiry and short contexts do not, so we wait for a sign, and thes
 - No peer has pulled from the lost past, and either the peers that heard it or the reverted nodes have restarted. A store could note on disk what each message told it. `a_set_keeps_its_line_although_no_node_can_learn_of_its_revert` is this case.
 - The reverted nodes restart before their logs pass the peer's cursor. And each such cart then changes again before the heal, or is not among their last 1,500 changes, or first meets a copy other than that peer's.
 - The removal of the forgotten write reaches every copy of the edit as a bare delta, before any of them has met the replaced value.
+- The node that numbered the edit never comes back to give its proof, or was at level 12 and has restarted.
 - The copies meet over ten minutes before the sign or two hours after it, or a node has set 16,384 edits aside.
 - A put replaced several versions, and the one that it names has gone too. Or a set has a later or concurrent one beside it that the other copy has not seen, and that may be what replaced the value.
 

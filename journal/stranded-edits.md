@@ -2,7 +2,7 @@
 
 *2027-01-10. Status: current.*
 
-**Decision.** A store or a read whose merge would lose both an edit and what it replaced puts the edit on disk, for ten minutes. It is saved under new dots if a member has proof, from the last two hours, of its own revert to a memory snapshot.
+**Decision.** A store or a read whose merge would lose both an edit and what it replaced puts the edit on disk, for ten minutes. It is saved under new dots if the member that numbered it has had proof, in the last two hours, that it was reverted to a memory snapshot while it had that actor.
 A peer's cursor in the log of changed keys gives that proof even after restarts. This replaces [the mending of refused deltas](reverts-that-can-be-mended.md#a-refused-set-or-put).
 
 ## The problem
@@ -20,7 +20,7 @@ The upper half of a commit's name is now the same for one life of the log.
 | it lies past the end of its life | An old disk, or a revert and a restart. The node tells all members the digests of that life's last changes, which the peer must have merged if it is an old disk. An edit from one of them that the peer lacks is proof |
 | it is older than the log | Nothing |
 
-The channel's findings and the hypervisor's count as proof too. [The proofs](proofs.md#a-stranded-edit) list what is left, and which of that is forced.
+The channel's findings and the hypervisor's count as proof too. A proof names the node's actors, of which its disk keeps the last 65,536, and the node takes new ones. [The proofs](proofs.md#a-stranded-edit) list what is left, and which of that is forced.
 
 ## Options
 
@@ -41,9 +41,12 @@ Only the chosen one was built. A healthy merge pays one binary search for each r
   in 1 of 1,500 random runs with reverts, and in a story of an independent attack. A put's label now has a hash of one dot that it replaced. No cart was set aside in 400 such runs.
 - **That a restart makes a revert look like an old disk in every way.** The cursor does, but the peer's rows need not.
 
-Proof is not tied to an edit. So for two hours after any revert, a removal by name that has reached only a copy without the edit can be undone by a second stale copy.
+- **That any proof would do.** For two hours after any revert, a removal by name beside an old disk was undone, whoever had numbered the edit. An independent attack objected, and proofs now name actors.
+  What remains needs an edit that the reverted node numbered before it found out, whose removal by name has reached a copy that never had it, and a second stale copy. No node knows where the snapshot was, so the actors' earlier dots cannot be left out.
+
+A cursor now has a node take new actors, so two older stories of collisions keep C's cursor from A. Their planted bugs are caught as before.
 The planted bug `a-delta-is-stranded-by-another-field` went, since its story's two copies no longer meet. A unit test has the rule.
 
 ## On real processes
 
-Two nodes of three were put back together, memory and log, 0.9 s after their snapshots. They saved a set over HTTP and an `HSET` under the dots of removed lines, and were killed and started before the heal. Both lines were kept.
+Two nodes of three were put back together, memory and log, 0.9 s after their snapshots. They saved a set over HTTP and an `HSET` under the dots of removed lines, and were killed and started before the heal. Both lines were kept. That was before proofs named actors.
