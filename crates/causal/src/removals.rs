@@ -3,7 +3,7 @@
 //! A write's home gives it the next three dots of a lane that no actor has. The first is dead from the start. The others may hold
 //! expiry's record of the write, as its home saw it and as its replicas amend that. Together they cost a row one run for each home.
 //!
-//! A row that has a trace must have its write too. So contexts leave traces out, and a home takes them out of a delta that repeats any.
+//! A row that has a trace must have its write too. So contexts leave traces out, and an entry takes them out of a delta that repeats any.
 
 use crate::row::DEAD;
 use crate::{Actor, Dot, Lane, Row, Span};

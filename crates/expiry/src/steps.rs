@@ -340,5 +340,7 @@ fn lines_ended(copy: &Row, delta: &Row) -> Option<Row> {
             ended = ended.without(&row.only_fields(fields()).without(&row.dead()));
         }
     }
-    (!ended.is_empty() && shown_expiries(delta).is_none()).then_some(ended)
+    // Shadows with no trace might be listed, and hide those of an emptying that is out of sight.
+    let is_a_removal = !ended.is_empty() || !copy.covers(&delta.dead().shadows());
+    (is_a_removal && shown_expiries(delta).is_none()).then_some(ended)
 }

@@ -474,7 +474,7 @@ impl<'a> Timeline<'a> {
             self.with_moves.unwrap_or(&self.row),
             horizon,
         ));
-        // A home would take the ends of steps out with any traces that they touch.
+        // The entry would take the ends of steps out with any traces that they touch.
         let traces = self.row.dead().without(&self.row.dead_but_for_traces());
         let dead = dead.merge(&self.row.dead()).without(&over).without(&traces);
         let delta = dead.merge(&over.superseded_in(DESTROYED));

@@ -171,7 +171,7 @@ impl Stamping {
             false => Timestamp(u64::MAX),
         };
         let mut delta = expiry::delta(plan, context, latest, allocation);
-        delta = expiry::with_signs(delta, context);
+        delta = expiry::with_signs(delta.without_traces().unwrap_or(delta), context);
         if let Some(renewal) = self.renewal() {
             delta = delta.merge(&renewal.ending());
         }

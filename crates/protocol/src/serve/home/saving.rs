@@ -166,10 +166,6 @@ impl Saving {
         let belief = (copy.as_ref()).map_or(Belief::default(), |it| Belief::of(it, &row));
         let mut traced = None;
         if turn.settings.level >= Level::V13 && key.space() == Space::Cart {
-            if let Some(own) = row.without_traces() {
-                delta.parcel.row = own.encode().into();
-                row = own;
-            }
             let (now, before) = (turn.time().time, copy.as_ref().ok().cloned());
             let issue = || numbering.issue_trace(turn, key, before.as_deref());
             let none = &Row::default();
