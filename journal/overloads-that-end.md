@@ -76,4 +76,4 @@ It would save a returning node of 600 about 0.2 s of processor time, in slices o
 
 - `one_slow_peer_does_not_close_a_nodes_door` now passes. It also counts what is left under way.
 - `links_that_are_too_thin_for_the_load_break_the_limits_but_cause_no_wrong_answer` needs a saved write to check, and its links let only a few through: 2, 13 and 68 under three seeds at 0.3.0, and now 0, 0, 2 and 4 under four. It now ends on mended links, so it checks some 600 writes and every final copy.
-  The fall was mostly luck. Under 64 seeds 0.3.0 saved 29 on average and none under 16, and this build 25 and none under 21. The medians, 11 and 2, are within chance (p = 0.09 by ranks). `links_that_stay_too_thin_for_the_load_still_save_some_writes` demands a saved write again, under one of six seeds.
+  The fall was mostly luck. Under 64 seeds 0.3.0 saved 29 on average and none under 16, and this build 25 and none under 21. The medians, 11 and 2, are within chance (p = 0.09 by ranks). `links_that_stay_too_thin_for_the_load_still_save_some_writes` demands a saved write again, under six of twelve seeds.

@@ -139,14 +139,14 @@ fn links_that_are_too_thin_for_the_load_break_the_limits_but_cause_no_wrong_answ
     );
 }
 
-/// Such links save no write under one seed in three, in every release so far. So no single seed can be asked to.
+/// Such links save no write under one seed in three, in every release so far. So half of the seeds must save one.
 #[test]
 fn links_that_stay_too_thin_for_the_load_still_save_some_writes() {
-    let saves_a_write = |seed: u64| {
-        let storm = format!("power-cut --nodes 30 --link-scale 1 --after 0 --seed {seed}");
+    let saves_a_write = |seed: &u64| {
+        let storm = format!("power-cut --nodes 30 --link-scale 1 --after 0 --rest 0 --seed {seed}");
         run_with_right_answers(&Vec::from_iter(storm.split(' '))).contains("ok   right answers")
     };
-    assert!((0..6).any(saves_a_write));
+    assert_eq!((0..12).filter(saves_a_write).take(6).count(), 6);
 }
 
 const PROMISED_READ_P99_MS: u64 = 50;

@@ -35,8 +35,6 @@ const WINDOW: Duration = seconds(5);
 const WARM_UP: Duration = seconds(2);
 /// As long as the slowest periodic work takes to come round.
 const STEADY: Duration = seconds(10);
-/// How long the owners have to agree, once the load has stopped.
-const TIME_TO_CONVERGE: Duration = seconds(60);
 
 const MACHINES: usize = 15;
 /// The real cluster had 600 nodes, and these rates.
@@ -102,6 +100,9 @@ pub struct Storm {
     /// How many seconds to watch after the last fault has ended
     #[arg(long, default_value_t = 60)]
     pub after: u64,
+    /// How many seconds the owners have to agree, once the load has stopped
+    #[arg(long, default_value_t = 60)]
+    pub rest: u64,
     /// Stop a storm once it has cost this many times what the whole run would cost with no fault
     #[arg(long, default_value_t = 2.0)]
     pub effort: f64,
@@ -178,7 +179,7 @@ impl Storm {
             run.cluster.refit(self.boundless_uplink(), CPU);
             run.run_for(WINDOW);
         }
-        run.finish(&mut report);
+        run.finish(seconds(self.rest), &mut report);
         report
     }
 
@@ -366,9 +367,9 @@ impl Run {
     }
 
     /// Stops the load, lets the cluster come to rest if it can, and checks every answer.
-    fn finish(mut self, report: &mut Report) {
+    fn finish(mut self, rest: Duration, report: &mut Report) {
         self.load.stop();
-        let deadline = self.cluster.now() + TIME_TO_CONVERGE;
+        let deadline = self.cluster.now() + rest;
         while !report.has_run_away && !report.has_converged && self.cluster.now() < deadline {
             self.run_for(seconds(2));
             report.has_converged = self.cluster.has_converged();

@@ -192,7 +192,7 @@ impl Report {
                     self.watched().as_secs()
                 )
             }
-            (false, false) => "not at rest a minute after the load stopped".into(),
+            (false, false) => "not at rest in the time that --rest allows".into(),
             (false, true) => "the owners agree, and no hints are left".into(),
         };
         add("comes to rest", self.has_converged, ending);
