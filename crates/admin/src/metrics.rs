@@ -13,11 +13,14 @@ use cartwheel_api::PoolReading;
 use cartwheel_api::http::Problem;
 use cartwheel_protocol::{MessagesSent, Status};
 use cartwheel_runtime::Dropped;
-use cartwheel_runtime::meter::{LATENCY_BOUNDS_MICROS, Tallies};
+use cartwheel_runtime::meter::{Commands, LATENCY_BOUNDS_MICROS, Tallies, Tally};
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::{Admin, off_thread};
+
+/// Every third bound from the second on. They include the limits of 50 and 100 ms.
+const COARSE_STEP: usize = 3;
 
 /// This node's metrics, in Prometheus's text format
 #[utoipa::path(get, path = "/metrics", tag = "admin",
@@ -52,12 +55,15 @@ impl LatestPage {
 }
 
 async fn make_page(admin: Arc<Admin>) -> Result<String, Problem> {
-    let (mut status, counters) = admin
+    let (mut status, mut counters) = admin
         .handle
         .with_node(|node, _| (node.status(), node.counters()))
         .await?;
     status.disk_works &= !admin.disk_hangs();
-    let tallies = admin.handle.with_meter(|meter, _| meter.since_start());
+    let (tallies, commands) =
+        (admin.handle).with_meter(|meter, _| (meter.since_start(), meter.commands.clone()));
+    // The node's own count has the reads that it makes for itself, and those that a write can do without.
+    counters.refused_reads = tallies.reads.refused;
     let datacenters = (admin.handle)
         .with_node(|node, _| node.ring().datacenters().in_use(node.members()))
         .await?;
@@ -71,6 +77,7 @@ async fn make_page(admin: Arc<Admin>) -> Result<String, Problem> {
                 .is(value);
         }
         page.latencies(&tallies);
+        page.commands(&commands);
         page.clients(&admin);
         page.messages(&messages_sent);
         page.peers(&admin);
@@ -188,26 +195,79 @@ impl Page {
     }
 
     fn latencies(&mut self, Tallies { reads, writes }: &Tallies) {
-        let name = "cartwheel_request_duration_seconds";
-        self.family(
-            name,
-            "histogram",
-            "From a request's arrival to its answer, at the coordinator",
+        let help = "From the arrival of a client's read or write until its reply is made";
+        self.histogram(
+            "cartwheel_request_duration_seconds",
+            help,
+            "kind",
+            &[("read", reads), ("write", writes)],
+            1,
         );
-        for (kind, tally) in [("read", reads), ("write", writes)] {
-            let bounds = LATENCY_BOUNDS_MICROS
+    }
+
+    fn commands(&mut self, Commands { by_name, by_token }: &Commands) {
+        let name_of = |token: [u8; 4]| format!("{:08x}", u32::from_be_bytes(token));
+        let tokens = Vec::from_iter(
+            by_token
                 .iter()
-                .map(|micros| (*micros as f64 / 1e6).to_string());
+                .map(|it| it.0.map_or("other".into(), name_of)),
+        );
+        let by_token = Vec::from_iter(
+            tokens
+                .iter()
+                .zip(by_token)
+                .map(|(name, it)| (&**name, &it.1)),
+        );
+        let by_name = Vec::from_iter(by_name.iter().map(|it| (it.0, &it.1)));
+        for (label, tallies) in [("command", by_name), ("token", by_token)] {
+            let help = format!("From the arrival of a command until its reply is made, by {label}");
+            self.histogram(
+                &format!("cartwheel_{label}_duration_seconds"),
+                &help,
+                label,
+                &tallies,
+                COARSE_STEP,
+            );
+            let help = format!("Commands that were wrong, or that the store refused, by {label}");
+            self.counter(&format!("cartwheel_{label}_errors_total"), &help);
+            for (name, tally) in tallies {
+                self.with(&[(label, name), ("cause", "wrong")], tally.wrong);
+                self.with(&[(label, name), ("cause", "refused")], tally.refused);
+            }
+        }
+    }
+
+    /// It has a bucket for every `step`th bound.
+    fn histogram(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        tallies: &[(&str, &Tally)],
+        step: usize,
+    ) {
+        self.family(name, "histogram", help);
+        for (value, tally) in tallies {
             let mut so_far = 0;
             self.name = format!("{name}_bucket");
-            for (bound, count) in bounds.chain(["+Inf".into()]).zip(tally.latencies) {
+            for (place, (micros, count)) in LATENCY_BOUNDS_MICROS
+                .iter()
+                .zip(tally.latencies)
+                .enumerate()
+            {
                 so_far += count;
-                self.with(&[("kind", kind), ("le", &bound)], so_far);
+                if place % step == 1 % step {
+                    self.with(
+                        &[(label, value), ("le", &(*micros as f64 / 1e6).to_string())],
+                        so_far,
+                    );
+                }
             }
+            self.with(&[(label, value), ("le", "+Inf")], tally.count);
             self.name = format!("{name}_sum");
-            self.with(&[("kind", kind)], tally.total_micros as f64 / 1e6);
+            self.with(&[(label, value)], tally.total_micros as f64 / 1e6);
             self.name = format!("{name}_count");
-            self.with(&[("kind", kind)], so_far);
+            self.with(&[(label, value)], tally.count);
         }
     }
 

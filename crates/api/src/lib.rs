@@ -20,6 +20,7 @@ mod own_writes;
 mod presence;
 mod redis;
 mod store;
+mod timing;
 mod tls_records;
 mod tls_stream;
 mod tls_thread;

@@ -207,12 +207,15 @@ impl Listeners {
             start(listener, Service::Redis(Some(news)))
         });
         tokio::spawn(tell_neighbours(shared.store.handle.clone()));
+        let watcher = shared.clone();
+        let watching = tokio::spawn(async move { watcher.store.watch_reads().await });
         let listeners = try_join_all(redis_cluster.into_iter().chain(redis).chain([http]));
         let outcome = tokio::select! {
             outcome = listeners => outcome.map(drop),
             () = shared.limits.enforce_deadlines(&shared.credentials) => unreachable!("it never ends"),
         };
         running.abort();
+        watching.abort();
         shared.limits.close_all();
         outcome
     }

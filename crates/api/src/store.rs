@@ -1,5 +1,6 @@
 //! The node, as the doors see it: checked requests in, signed answers out.
 
+use std::convert::Infallible;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,8 @@ use crate::limits::Client;
 use crate::merge::Inexact;
 use crate::redis::{Gates, Scripts, SharedMap};
 
-const VERDICT_LASTS: Duration = Duration::from_millis(200);
+const READS_LOOK: Duration = Duration::from_millis(300);
+const READS_WATCHED_FOR: Duration = Duration::from_mins(2);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -81,6 +83,7 @@ pub struct Store {
     pub(crate) http_map: SharedMap,
     pub(crate) proxy_map: SharedMap,
     pub(crate) has_met_a_proxy: AtomicBool,
+    /// With when it was last asked for.
     could_read: Mutex<Option<(Instant, bool)>>,
 }
 
@@ -110,12 +113,24 @@ impl Store {
     /// Whether this node's reads are, as a rule, not degraded. Anyone may ask, so the node is asked only now and then.
     pub async fn can_read(&self) -> Result<bool, Stopped> {
         let mut latest = self.could_read.lock().await;
-        if let Some((_, verdict)) = latest.filter(|(then, _)| then.elapsed() < VERDICT_LASTS) {
-            return Ok(verdict);
-        }
-        let verdict = self.handle.with_node(Node::can_read_most_keys).await?;
+        let verdict = match *latest {
+            Some((_, verdict)) => verdict,
+            None => self.handle.with_node(Node::can_read_most_keys).await?,
+        };
         *latest = Some((Instant::now(), verdict));
         Ok(verdict)
+    }
+
+    /// Keeps that answer up to date while anyone asks for it, since a cut is found only by asking the other side.
+    pub async fn watch_reads(&self) -> Result<Infallible, Stopped> {
+        loop {
+            tokio::time::sleep(READS_LOOK).await;
+            let mut latest = self.could_read.lock().await;
+            latest.take_if(|(asked, _)| asked.elapsed() > READS_WATCHED_FOR);
+            if let Some((_, verdict)) = &mut *latest {
+                *verdict = self.handle.with_node(Node::can_read_most_keys).await?;
+            }
+        }
     }
 
     /// Refuses what a node of the last release could not take part in.

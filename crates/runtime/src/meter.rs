@@ -3,10 +3,12 @@
 //! It sits on every request's path, so it has a fixed size and no timer. A request costs a few
 //! increments, and a node that nobody uses pays nothing.
 
-use std::time::Duration;
+mod commands;
 
-use cartwheel_protocol::{Reply, Time};
+use cartwheel_protocol::Time;
 use cartwheel_ring::Key;
+
+pub use self::commands::{Command, Commands, Kind, Outcome, SLOW, Slow, SlowLog};
 
 /// The upper bounds of the latency buckets; one more holds whatever is slower. They are densest below
 /// the limits of 50 and 100 ms, and both limits are bounds, so which side a percentile is on is exact.
@@ -22,13 +24,16 @@ pub const RECENT_SECONDS: u64 = 4;
 const SAMPLE_ONE_IN: u64 = 16;
 const SKETCH_KEYS: usize = 32;
 
-/// A number of finished requests of one kind.
+/// A number of finished commands of one kind.
 #[derive(Debug, Clone, Default)]
 pub struct Tally {
     /// How many took longer than the bound before and no longer than their own.
     pub latencies: [u64; LATENCY_BOUNDS_MICROS.len() + 1],
+    pub count: u64,
     pub total_micros: u64,
+    /// Counted for each of a command's reads and writes.
     pub degraded: u64,
+    pub wrong: u64,
     pub refused: u64,
 }
 
@@ -38,7 +43,9 @@ impl Tally {
             .iter_mut()
             .zip(other.latencies)
             .for_each(|(sum, count)| *sum += count);
+        self.count += other.count;
         self.total_micros += other.total_micros;
+        self.wrong += other.wrong;
         self.degraded += other.degraded;
         self.refused += other.refused;
     }
@@ -51,6 +58,13 @@ pub struct Tallies {
 }
 
 impl Tallies {
+    fn of(&mut self, kind: Kind) -> &mut Tally {
+        match kind {
+            Kind::Read => &mut self.reads,
+            Kind::Write => &mut self.writes,
+        }
+    }
+
     fn add(&mut self, other: &Self) {
         self.reads.add(&other.reads);
         self.writes.add(&other.writes);
@@ -64,6 +78,8 @@ pub struct Meter {
     /// Those of the seconds that have been overwritten.
     earlier: Tallies,
     dice: u64,
+    pub commands: Commands,
+    pub slow: SlowLog,
 }
 
 #[derive(Default)]
@@ -85,24 +101,30 @@ impl Meter {
         }
     }
 
-    pub fn finished(&mut self, now: Time, is_write: bool, reply: &Reply, latency: Duration) {
-        let (degraded, refused) = match reply {
-            Reply::Found(found) => (found.degraded, false),
-            Reply::Saved(saved) => (saved.degraded, false),
-            Reply::Refused(refusal) => (false, !refusal.is_client_error()),
-            Reply::Inspected(_) | Reply::Listed(_) | Reply::TooLarge { .. } => return,
+    pub fn degraded(&mut self, now: Time, kind: Kind) {
+        self.second(now).tallies.of(kind).degraded += 1;
+    }
+
+    pub fn finished(
+        &mut self,
+        now: Time,
+        command: &Command,
+        token: Option<[u8; 4]>,
+        outcome: Outcome,
+    ) {
+        let micros = (now - command.arrived).as_micros() as u64;
+        let bucket = LATENCY_BOUNDS_MICROS.partition_point(|bound| *bound < micros);
+        let add = |tally: &mut Tally| {
+            tally.latencies[bucket] += 1;
+            tally.count += 1;
+            tally.total_micros += micros;
+            tally.wrong += u64::from(outcome == Outcome::Wrong);
+            tally.refused += u64::from(outcome == Outcome::Refused);
         };
-        let tallies = &mut self.second(now).tallies;
-        let tally = if is_write {
-            &mut tallies.writes
-        } else {
-            &mut tallies.reads
-        };
-        let micros = latency.as_micros() as u64;
-        tally.latencies[LATENCY_BOUNDS_MICROS.partition_point(|bound| *bound < micros)] += 1;
-        tally.total_micros += micros;
-        tally.degraded += u64::from(degraded);
-        tally.refused += u64::from(refused);
+        self.commands.count(command.name, token, add);
+        if let Some(kind) = command.kind {
+            add(self.second(now).tallies.of(kind));
+        }
     }
 
     pub fn since_start(&self) -> Tallies {
@@ -187,7 +209,6 @@ impl Sketch {
 
 #[cfg(test)]
 mod tests {
-    use cartwheel_protocol::Refusal;
     use cartwheel_ring::Space;
 
     use super::*;
@@ -199,14 +220,15 @@ mod tests {
     #[test]
     fn old_seconds_leave_the_recent_figures_and_stay_in_the_totals() {
         let mut meter = Meter::default();
-        let refusal = Reply::Refused(Refusal::Unavailable);
         for second in 0..20 {
-            meter.finished(
-                at(second * 1000),
-                false,
-                &refusal,
-                Duration::from_millis(50),
-            );
+            let read = Command {
+                name: "get",
+                kind: Some(Kind::Read),
+                key: None,
+                arrived: at(second * 1000),
+                read: at(second * 1000),
+            };
+            meter.finished(at(second * 1000 + 50), &read, None, Outcome::Refused);
         }
         assert_eq!(meter.recent(at(19_500)).reads.refused, RECENT_SECONDS);
         assert_eq!(meter.recent(at(60_000)).reads.refused, 0);

@@ -12,6 +12,7 @@ use axum::http::header::CONNECTION;
 use axum::http::{HeaderValue, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use cartwheel_ring::Space;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use hyper::body::Incoming;
@@ -27,6 +28,7 @@ use super::{Problem, Reservation, fast_path, modifiers, problem};
 use crate::auth::{Proof, Role};
 use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, Pool, Rejection, WaitingOn};
 use crate::listener::{Shared, Stop, Stream};
+use crate::timing;
 
 /// A request's line and headers: room for the context of an object with very many versions.
 const MAX_HEAD_BYTES: usize = 256 << 10;
@@ -106,10 +108,27 @@ async fn respond(
         true => Some(reserve_for_head(client).await),
         false => None,
     };
+    let path = request.uri().path();
+    let command = timing::name_of_request(request.method(), path).map(|(name, kind)| {
+        let key = path
+            .split('/')
+            .nth(3)
+            .filter(|_| !path.starts_with("/v1/batch/"));
+        let key = key.and_then(|it| super::key_in(Space::Cart, it).ok());
+        client.begin(name, kind, key.as_ref())
+    });
     let outcome = route(shared, client, router, request, proof).await;
     // A refused request's body is left unread, and so is a stranger's.
     let is_last = outcome.is_err() || is_anonymous || has_long_head;
     let mut response = outcome.into_response();
+    // A stranger must not fill the slow log.
+    if let Some(command) = command.filter(|_| !is_anonymous) {
+        client.end(
+            &shared.store.handle,
+            command,
+            timing::outcome_of_status(response.status()),
+        );
+    }
     if is_last {
         response
             .headers_mut()

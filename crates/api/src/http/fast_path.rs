@@ -12,6 +12,7 @@ use std::time::{Duration, SystemTime};
 
 use axum::http::StatusCode;
 use cartwheel_protocol::Request;
+use cartwheel_runtime::meter::Kind;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
@@ -20,7 +21,7 @@ use super::plain::{NotPlain, Plain};
 use super::{Problem, READY_PATH, Ready, Receipt, problem};
 use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, WaitingOn, read_within_budget};
 use crate::listener::{Shared, Stop, Stream};
-use crate::store;
+use crate::{store, timing};
 
 const BUFFER_BYTES: usize = 1 << 10;
 const KEPT_BUFFER_BYTES: usize = 2 << 10;
@@ -62,7 +63,18 @@ pub async fn serve_connection(
         input.drain(..length);
 
         client.timer.set(WaitingOn::Node);
+        let command = request.as_ref().map(|it| match it {
+            Request::Write(_) => client.begin(timing::WRITE_CART, Some(Kind::Write), it.key()),
+            _ => client.begin(timing::READ_CART, Some(Kind::Read), it.key()),
+        });
         let (status, mut permit) = answer(shared, client, request, &mut output).await;
+        if let Some(command) = command {
+            client.end(
+                &shared.store.handle,
+                command,
+                timing::outcome_of_status(status),
+            );
+        }
         // A health checker is told to reconnect, so that its deadline never cuts a check short.
         let is_last = stop.has_come() || client.is_stranger_near_deadline();
         put_head(status, is_last, &mut output);

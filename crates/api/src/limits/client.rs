@@ -1,15 +1,19 @@
 //! One connection, as the limits see it.
 
 use std::io::{self, IoSlice};
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Context, Poll, ready};
 
+use cartwheel_protocol::Time;
+use cartwheel_runtime::clock;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
+use super::arrivals::Arrivals;
 use super::idle::{IdleTimer, looks_in};
 use super::{Credential, Limits, Pool, TooManyConnections};
 use crate::auth::{Proof, Role};
@@ -26,7 +30,16 @@ pub struct Client {
     pub limits: Arc<Limits>,
     pub timer: IdleTimer,
     pub presence: Presence,
-    pub(super) id: u64,
+    pub id: u64,
+    pub opened: Time,
+    /// When it was last read, when those bytes had come, and when it was last given a reply. In microseconds of [`Time`].
+    pub last_read: AtomicU64,
+    pub arrived: AtomicU64,
+    pub last_reply: AtomicU64,
+    pub commands: AtomicU64,
+    /// From `CLIENT SETNAME`.
+    pub name: Mutex<Vec<u8>>,
+    address: OnceLock<SocketAddr>,
     pub(super) looks_as_stranger: AtomicU32,
     /// What it has drawn from each pool.
     pub(super) held: [AtomicUsize; Pool::ALL.len()],
@@ -39,7 +52,15 @@ pub struct Client {
 
 impl Client {
     pub(super) fn new(limits: Arc<Limits>, id: u64) -> Self {
+        let opened = clock::now();
         Self {
+            opened,
+            last_read: opened.as_micros().into(),
+            arrived: opened.as_micros().into(),
+            last_reply: 0.into(),
+            commands: 0.into(),
+            name: Mutex::default(),
+            address: OnceLock::new(),
             limits,
             timer: IdleTimer::default(),
             presence: Presence::default(),
@@ -51,6 +72,22 @@ impl Client {
             buffered: 0.into(),
             bytes_moved: 0.into(),
         }
+    }
+
+    pub fn address(&self) -> String {
+        self.address
+            .get()
+            .map_or_else(String::new, ToString::to_string)
+    }
+
+    /// As one printable word.
+    pub fn name(&self) -> String {
+        self.name
+            .lock()
+            .unwrap()
+            .escape_ascii()
+            .to_string()
+            .replace(' ', "\\x20")
     }
 
     pub fn credential(&self) -> Credential {
@@ -121,6 +158,7 @@ pub struct Metered {
     socket: TcpStream,
     client: Arc<Client>,
     read_as_stranger: usize,
+    arrivals: Arrivals,
     /// Since it last had to wait.
     calls: u32,
     pub tls_records: Option<TlsRecords>,
@@ -129,16 +167,26 @@ pub struct Metered {
 impl Metered {
     pub fn new(socket: TcpStream, client: Arc<Client>) -> Self {
         client.presence.attach(&socket);
+        _ = socket.peer_addr().map(|it| client.address.set(it));
         Self {
             socket,
             client,
             read_as_stranger: 0,
+            arrivals: Arrivals::default(),
             calls: 0,
             tls_records: None,
         }
     }
 
-    fn note_read(&mut self, bytes: &[u8]) {
+    /// `may_have_more` says that the read has filled its buffer.
+    fn note_read(&mut self, bytes: &[u8], may_have_more: bool) {
+        let (now, socket) = (clock::now(), &self.socket);
+        let unread = may_have_more.then(|| rustix::io::ioctl_fionread(socket).ok());
+        let arrived = self
+            .arrivals
+            .note(now, bytes.len(), unread.flatten().unwrap_or(0));
+        self.client.last_read.store(now.as_micros(), Relaxed);
+        self.client.arrived.store(arrived.as_micros(), Relaxed);
         if let Some(records) = &mut self.tls_records {
             records.follow(bytes);
         }
@@ -179,7 +227,7 @@ impl io::Read for Metered {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         let length = rustix::io::retry_on_intr(|| rustix::io::read(&self.socket, &mut *into))?;
         self.client.bytes_moved.fetch_add(length as u64, Relaxed);
-        self.note_read(&into[..length]);
+        self.note_read(&into[..length], length == into.len());
         Ok(length)
     }
 }
@@ -196,7 +244,10 @@ impl AsyncRead for Metered {
                 .poll_read(cx, into)
                 .map_ok(|()| into.filled().len() - before)
         }))?;
-        self.note_read(&into.filled()[before..before + length]);
+        self.note_read(
+            &into.filled()[before..before + length],
+            into.remaining() == 0,
+        );
         Poll::Ready(Ok(()))
     }
 }

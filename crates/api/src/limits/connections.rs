@@ -241,7 +241,15 @@ impl Limits {
         self.table().count(group)
     }
 
-    pub(super) fn forget(&self, id: u64) {
+    /// Those that have shown a token, or need none.
+    pub fn clients(&self) -> Vec<(Arc<Client>, Protocol)> {
+        let table = self.table();
+        let known = table.entries.values().filter(|it| !it.client.is_stranger());
+        known.map(|it| (it.client.clone(), it.protocol)).collect()
+    }
+
+    /// Closes a connection, if it is open.
+    pub fn forget(&self, id: u64) {
         self.table().remove(id);
     }
 

@@ -17,6 +17,11 @@ impl Credential {
         Self(proof.fingerprint() << 3 | 0b100 | u64::from(role == Role::Admin))
     }
 
+    /// The first bytes of its token's hash, as the tokens file has them.
+    pub fn token(self) -> Option<[u8; 4]> {
+        (self.0 & 0b100 != 0).then(|| ((self.0 >> 3) as u32).to_le_bytes())
+    }
+
     pub(super) fn is_operator(self) -> bool {
         self.0 & 1 == 1
     }

@@ -12,6 +12,7 @@
 //!
 //! A reply's size is not known until it has been read, and `reads` is how it comes to be reserved all the same.
 
+mod arrivals;
 mod client;
 mod connections;
 mod credential;

@@ -25,7 +25,7 @@ pub const MAP_GUESS_BYTES: usize = 80 * SLOTS as usize;
 #[derive(Debug, Clone, Copy)]
 pub enum Question {
     Slots,
-    /// The same, from a [proxy](Self::note_nameless_client).
+    /// The same, from a [proxy](Self::note_a_proxy).
     SlotsOfAProxy,
     Shards,
     Nodes,
@@ -54,10 +54,10 @@ impl Question {
     }
 
     /// Envoy gives `MOVED` to its own clients, so it is told the plain ports, and fetches the map every few seconds instead. It is
-    /// known by these words in lower case, on a connection that has named no library. An old client that is mistaken for it
-    /// loses only the news of changes.
-    pub fn note_nameless_client(&mut self, name: &[u8], args: Args) {
-        if name == b"cluster" && args == [b"slots"] {
+    /// known by a connection that sends nothing else, where stock clients first name their library. An old client that is mistaken
+    /// for it loses only the news of changes.
+    pub fn note_a_proxy(&mut self) {
+        if let Self::Slots = self {
             *self = Self::SlotsOfAProxy;
         }
     }

@@ -3,6 +3,7 @@
 use cartwheel_commands::{Pattern, Reply, Step, View};
 use cartwheel_protocol::Request;
 use cartwheel_ring::{Key, Space};
+use cartwheel_runtime::meter::Kind;
 
 use super::ask::Ask;
 use super::cluster::Question;
@@ -69,6 +70,15 @@ impl Work {
         }
     }
 
+    /// Which limit on p99 it is held to.
+    pub fn kind(&self) -> Option<Kind> {
+        match self {
+            Self::KeylessScript(_) | Self::Survey(_) | Self::Cluster(_) => None,
+            work if work.may_write() => Some(Kind::Write),
+            _ => Some(Kind::Read),
+        }
+    }
+
     pub fn may_write(&self) -> bool {
         match self {
             Self::Own(ask) => matches!(ask.request, Request::Write(_)),
@@ -106,6 +116,7 @@ pub enum Chore {
     Quit,
     Script,
     Select,
+    SlowLog,
     Stale,
     Unwatch,
 }
@@ -256,6 +267,7 @@ static SPECS: &[Spec] = &[
     chore("command", -1, Chore::Command),
     chore("info", -1, Chore::Info),
     chore("config", -2, Chore::Config),
+    chore("slowlog", -2, Chore::SlowLog),
     chore("select", 2, Chore::Select),
     chore("cart.stale", 2, Chore::Stale),
     // Every node is a master, to which these mean nothing. Some clients send them unasked.

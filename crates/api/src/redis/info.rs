@@ -1,7 +1,9 @@
 //! `INFO` and `CONFIG GET`: enough for stock clients and tools to start. A node's full figures are at `/metrics`.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use cartwheel_commands::Reply;
-use cartwheel_runtime::meter::Tallies;
+use cartwheel_runtime::meter::Tally;
 
 use super::commands::{Args, is, parse_pattern, unknown_subcommand};
 use crate::check::Wrong;
@@ -24,8 +26,10 @@ pub fn info(shared: &Shared, wanted: Args) -> String {
         .map_or(0, |address| address.port());
     let server = format!(
         "redis_version:{REDIS_VERSION}\r\nredis_mode:cluster\r\nserver_name:cartwheel\r\n\
-         cartwheel_version:{version}\r\nprocess_id:{}\r\ntcp_port:{port}\r\nuptime_in_seconds:{uptime}",
-        std::process::id()
+         cartwheel_version:{version}\r\nprocess_id:{}\r\ntcp_port:{port}\r\nuptime_in_seconds:{uptime}\r\n\
+         has_met_a_proxy:{}",
+        std::process::id(),
+        u8::from(shared.store.has_met_a_proxy.load(Relaxed))
     );
     let (connected, most) = (
         shared.limits.connections_to(Listener::Redis),
@@ -37,7 +41,8 @@ pub fn info(shared: &Shared, wanted: Args) -> String {
     let memory = format!(
         "used_memory:{resident}\r\nused_memory_rss:{resident}\r\nmaxmemory:0\r\nmaxmemory_policy:noeviction"
     );
-    let stats = stats(shared);
+    let commands = (shared.store.handle).with_meter(|meter, _| meter.commands.by_name.clone());
+    let (stats, by_command) = (stats(&commands), by_command(&commands));
     let sections = [
         ("Server", server.as_str()),
         ("Clients", &clients),
@@ -48,6 +53,7 @@ pub fn info(shared: &Shared, wanted: Args) -> String {
             "Replication",
             "role:master\r\nconnected_slaves:0\r\nmaster_repl_offset:0",
         ),
+        ("Commandstats", &by_command),
         ("Cluster", "cluster_enabled:1"),
     ];
     let is_named = |name: &str| wanted.iter().any(|word| is(word, name));
@@ -61,17 +67,29 @@ pub fn info(shared: &Shared, wanted: Args) -> String {
         .join("\r\n")
 }
 
-/// A command here is a read or a write that this node coordinated, through either listener. `HSET` makes one of each.
-fn stats(shared: &Shared) -> String {
-    let Tallies { reads, writes } = shared
-        .store
-        .handle
-        .with_meter(|meter, _| meter.since_start());
-    let commands: u64 = reads.latencies.iter().chain(&writes.latencies).sum();
-    let refused = reads.refused + writes.refused;
-    format!(
-        "total_commands_processed:{commands}\r\ntotal_error_replies:{refused}\r\nevicted_keys:0"
-    )
+/// They count HTTP requests too.
+fn stats(commands: &[(&str, Tally)]) -> String {
+    let all: u64 = commands.iter().map(|(_, it)| it.count).sum();
+    let errors: u64 = commands.iter().map(|(_, it)| it.wrong + it.refused).sum();
+    format!("total_commands_processed:{all}\r\ntotal_error_replies:{errors}\r\nevicted_keys:0")
+}
+
+/// The times are those that clients waited, and not the processor's.
+fn by_command(commands: &[(&str, Tally)]) -> String {
+    let line = |(name, tally): &(&str, Tally)| {
+        let Tally {
+            count,
+            total_micros,
+            wrong,
+            refused,
+            ..
+        } = tally;
+        let each = *total_micros as f64 / *count as f64;
+        format!(
+            "cmdstat_{name}:calls={count},usec={total_micros},usec_per_call={each:.2},rejected_calls={refused},failed_calls={wrong}"
+        )
+    };
+    Vec::from_iter(commands.iter().map(line)).join("\r\n")
 }
 
 fn resident_bytes() -> Option<u64> {

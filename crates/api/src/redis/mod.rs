@@ -32,6 +32,7 @@ mod keys;
 mod lists;
 mod look_ahead;
 mod lookout;
+mod observing;
 mod output;
 mod own;
 mod pauses;

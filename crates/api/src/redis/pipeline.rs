@@ -15,7 +15,7 @@ use std::task::{Context, Poll, ready};
 use cartwheel_commands::{Command, Protocol, Reply, Step, View};
 use cartwheel_protocol::{self as node, Request};
 use cartwheel_ring::Key;
-use cartwheel_runtime::{Pending, Room, Stopped};
+use cartwheel_runtime::{Pending, Room, Stopped, meter};
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{FutureExt, StreamExt};
@@ -37,6 +37,7 @@ use super::{adds, jobs};
 use crate::limits::{MemoryPermit, Pool, ReplyMemory, SMALL_ROW_BYTES, memory_to_read};
 use crate::own_writes::Demands;
 use crate::store::{Failure, Store};
+use crate::timing::outcome_of_reply;
 
 /// What a command takes while it is under way, apart from its words and the row that it reads.
 const COMMAND_BYTES: usize = 2048;
@@ -73,6 +74,8 @@ pub struct Pipeline<'a> {
     is_held_back: bool,
     next_rooms: Option<BoxFuture<'a, Vec<Room<'a>>>>,
     rooms: Vec<Room<'a>>,
+    /// What the next command to be queued counts as.
+    pub timed: Option<meter::Command>,
     /// The memory set aside for all of them, apart from their permits.
     pub bytes: usize,
 }
@@ -104,6 +107,7 @@ struct Queued {
     bytes: usize,
     /// Only a large command has any.
     permits: Option<Box<Permits>>,
+    timed: Option<meter::Command>,
 }
 
 #[derive(Default)]
@@ -159,6 +163,7 @@ impl<'a> Pipeline<'a> {
             is_held_back: false,
             next_rooms: None,
             rooms: Vec::new(),
+            timed: None,
             bytes: 0,
         }
     }
@@ -600,6 +605,10 @@ impl<'a> Pipeline<'a> {
             }
         };
         let mut queued = self.places.pop_front().expect("it was just polled");
+        if let Some(command) = queued.timed.take() {
+            let outcome = outcome_of_reply(&output.buffer.bytes[start_in_buffer..]);
+            self.environment.client.end(&store.handle, command, outcome);
+        }
         if has_more || !self.burst.may_be_resent(queued.sequence) {
             output.buffer.forbid_resending(start_in_buffer);
         }
@@ -716,6 +725,7 @@ impl<'a> Pipeline<'a> {
             protocol,
             bytes,
             permits,
+            timed: self.timed.take(),
         });
         self.next_sequence += 1;
         self.bytes += bytes;

@@ -17,7 +17,7 @@ use super::request_memory::RequestMemory;
 use super::spanning::Spanning;
 use super::transaction::Transaction;
 use super::watch::{self, Watched};
-use super::{TOO_MANY_CONNECTIONS, syntax, unsupported};
+use super::{TOO_MANY_CONNECTIONS, observing, syntax, unsupported};
 use crate::auth::{Proof, Role};
 use crate::check::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES, Wrong};
 use crate::limits::{Client, Rejection};
@@ -25,12 +25,13 @@ use crate::listener::Shared;
 use crate::store::Failure;
 
 const MAX_NAME_BYTES: usize = 256;
+const UNKNOWN: &str = "unknown";
 
 pub struct Session<'a> {
     shared: &'a Shared,
     client: &'a Client,
-    id: u32,
-    name: Option<Vec<u8>>,
+    /// The name of the command that it is admitting.
+    command: &'static str,
     protocol: Protocol,
     proof: Option<Proof>,
     // What `--redis-stale-reads` gains, for one connection, and off for the same reason. Turn it on for connections
@@ -42,8 +43,8 @@ pub struct Session<'a> {
     /// From `MULTI` until `EXEC` or `DISCARD`.
     transaction: Option<Transaction>,
     watched: Vec<Watched>,
-    /// It has sent `HELLO` or `CLIENT SETINFO`.
-    is_a_library: bool,
+    /// It has sent no command but `AUTH` and `CLUSTER`.
+    may_be_a_proxy: bool,
     /// Present on the cluster port.
     redirects: Option<Redirects<'a>>,
     /// No more commands are to be taken.
@@ -55,15 +56,14 @@ impl<'a> Session<'a> {
         Self {
             shared,
             client,
-            id: rand::random(),
-            name: None,
+            command: UNKNOWN,
             protocol: Protocol::Resp2,
             proof: None,
             takes_stale_reads: false,
             wants_another_database: false,
             transaction: None,
             watched: Vec::new(),
-            is_a_library: false,
+            may_be_a_proxy: true,
             redirects,
             is_over: false,
         }
@@ -122,6 +122,8 @@ impl<'a> Session<'a> {
                 envelope.bytes = 0;
             }
         }
+        let (kind, key) = (work.as_ref()).map_or((None, None), |it| (it.kind(), it.first_key()));
+        pipeline.timed = Some(self.client.begin(self.command, kind, key));
         match work {
             Some(mut work) => {
                 self.freshness(&work).stamp(&mut work);
@@ -177,6 +179,7 @@ impl<'a> Session<'a> {
     ) -> Result<Option<Work>, Wrong> {
         self.wants_another_database |= is(name, "select") && args != [b"0"];
         let command = self.check(name, args, reply);
+        self.may_be_a_proxy = self.may_be_a_proxy && matches!(self.command, "auth" | "cluster");
         if self.transaction.is_some() {
             return self.admit_in_transaction(name, command, bytes, reply);
         }
@@ -184,8 +187,8 @@ impl<'a> Session<'a> {
             Some(Command::Node(mut work)) => {
                 if let Work::Spanning(Spanning::Watch(more), _) = &mut work {
                     watch::remember(&mut self.watched, more)?;
-                } else if let (Work::Cluster(question), false) = (&mut work, self.is_a_library) {
-                    question.note_nameless_client(name, args);
+                } else if let (Work::Cluster(question), true) = (&mut work, self.may_be_a_proxy) {
+                    question.note_a_proxy();
                 }
                 Ok(Some(work))
             }
@@ -247,8 +250,10 @@ impl<'a> Session<'a> {
         reply: &mut Reply,
     ) -> Result<Option<Command>, Wrong> {
         let Some(spec) = Spec::find(name) else {
+            self.command = UNKNOWN;
             return self.unknown(name);
         };
+        self.command = spec.name;
         let role = self.role();
         if role < spec.role {
             match role {
@@ -359,6 +364,7 @@ impl<'a> Session<'a> {
             }
             (Chore::Hello, _) => self.hello(args, reply)?,
             (Chore::Client, _) => self.client(args, reply)?,
+            (Chore::SlowLog, _) => observing::slow_log(self.shared, self.role(), args, reply)?,
             (Chore::Command, _) => commands::describe(args, reply)?,
             (Chore::Info, _) => _ = reply.text(&info::info(self.shared, args)),
             (Chore::Config, _) => info::config(self.shared, args, reply)?,
@@ -414,7 +420,6 @@ impl<'a> Session<'a> {
             self.reject_stranger(reply);
             return Ok(());
         }
-        self.is_a_library = true;
         (self.protocol, *reply) = (protocol, Reply::new(protocol));
         reply
             .map(7)
@@ -426,7 +431,7 @@ impl<'a> Session<'a> {
             .bulk("proto")
             .integer(protocol as u8)
             .bulk("id")
-            .integer(self.id);
+            .integer(self.client.id);
         reply
             .bulk("mode")
             .bulk("cluster")
@@ -439,19 +444,40 @@ impl<'a> Session<'a> {
 
     fn client(&mut self, args: Args, reply: &mut Reply) -> Result<(), Wrong> {
         match args {
-            [what] if is(what, "id") => reply.integer(self.id),
-            [what] if is(what, "getname") => reply.optional(self.name.as_ref()),
+            [what] if is(what, "id") => reply.integer(self.client.id),
+            [what] if is(what, "getname") => {
+                let name = self.client.name.lock().unwrap();
+                reply.optional(Some(&*name).filter(|it| !it.is_empty()))
+            }
+            [what] if is(what, "list") => {
+                observing::list_clients(self.shared, self.client, self.role(), reply);
+                reply
+            }
+            [what, filters @ ..] if is(what, "kill") => {
+                return observing::kill_clients(
+                    self.shared,
+                    self.client,
+                    self.role(),
+                    filters,
+                    reply,
+                );
+            }
             [what, name] if is(what, "setname") => {
                 self.set_name(name).map(|()| reply.status("OK"))?
             }
             [what, attribute, value] if is(what, "setinfo") => {
-                self.is_a_library = true;
                 if let Some(redirects) = &mut self.redirects {
                     redirects.library.learn(attribute, value);
                 }
                 reply.status("OK")
             }
-            _ => return unknown_subcommand(args[0], "CLIENT", "ID, GETNAME, SETNAME and SETINFO"),
+            _ => {
+                return unknown_subcommand(
+                    args[0],
+                    "CLIENT",
+                    "ID, GETNAME, SETNAME, SETINFO, LIST and KILL",
+                );
+            }
         };
         Ok(())
     }
@@ -462,7 +488,7 @@ impl<'a> Session<'a> {
                 "a client's name may have at most {MAX_NAME_BYTES} bytes"
             ));
         }
-        self.name = (!name.is_empty()).then(|| name.to_vec());
+        *self.client.name.lock().unwrap() = name.to_vec();
         Ok(())
     }
 

@@ -27,6 +27,7 @@ mod lowering;
 mod merging;
 mod merging_in_splits;
 mod moves;
+mod observing;
 mod own_order;
 mod pages;
 mod php;

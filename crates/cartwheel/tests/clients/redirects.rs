@@ -79,14 +79,10 @@ fn a_proxy_is_told_the_plain_ports_and_a_stopping_node_serves_it_until_its_next_
     let [mut proxy, mut library] = [Redis::connect(address)?, Redis::connect(address)?];
     library.call("CLIENT SETINFO LIB-NAME go-redis")?;
     assert!(names(
-        library.say("cluster slots")?,
+        library.say("CLUSTER SLOTS")?,
         cluster_port(&cluster, NODE)
     ));
-    assert!(names(
-        proxy.say("CLUSTER SLOTS")?,
-        cluster_port(&cluster, NODE)
-    ));
-    assert!(names(proxy.say("cluster slots")?, address));
+    assert!(names(proxy.say("CLUSTER SLOTS")?, address));
     let began = std::time::Instant::now();
     let served_for = std::thread::scope(|scope| {
         let stopping = scope.spawn(|| cluster.stop(NODE));

@@ -1,0 +1,130 @@
+//! A node's figures are those of its clients' commands, and Redis's own tools find a slow command or a noisy client.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::{Cluster, Spec};
+use serde_json::json;
+
+use crate::resp::Redis;
+use crate::security::{Guarded, new_token, wait_until_it_answers};
+use crate::{BINARY, NODE, assert_has, one_node, redis};
+
+#[test]
+fn each_command_counts_once_however_many_steps_it_has() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
+    redis.pipeline(&["HSET guest mug 1", "HGETALL guest", "GET guest", "PING"])?;
+    redis.pipeline(&["CART.MERGE ada guest", "NONSENSE"])?;
+    http.cart("ada")?.json()?;
+    http.send_json(
+        "POST",
+        "/v1/carts/ada/take",
+        &[("Idempotency-Key", "k")],
+        &json!({}),
+    )?
+    .json()?;
+    let mut count = |name: &str, label: &str| http.metric(&format!("cartwheel_{name}"), &[label]);
+    for command in [
+        "hset",
+        "hgetall",
+        "cart.merge",
+        "ping",
+        "unknown",
+        "http-read-cart",
+        "http-take",
+    ] {
+        let label = format!("command=\"{command}\"");
+        assert_eq!(
+            count("command_duration_seconds_count", &label)?,
+            1.0,
+            "{command}"
+        );
+    }
+    assert_eq!(count("command_errors_total", "command=\"get\"")?, 1.0);
+    assert_eq!(
+        count("request_duration_seconds_count", "kind=\"write\"")?,
+        3.0
+    );
+    assert_eq!(
+        count("request_duration_seconds_count", "kind=\"read\"")?,
+        3.0
+    );
+    assert_has(redis.say("INFO commandstats")?, "cmdstat_hset:calls=1,");
+    Ok(())
+}
+
+#[test]
+fn the_slow_log_tells_a_slow_command_from_one_that_waited_behind_it() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 1,
+        ..Spec::new(BINARY)
+    })?;
+    let mut redis = redis(&cluster)?;
+    redis.call("CLIENT SETNAME storefront")?;
+    cluster.cut_off(&[NODE.to_owned()])?;
+    assert_eq!(redis.say("SLOWLOG RESET")?, "+OK");
+    assert_has(
+        &redis.pipeline(&["HGETALL ada", "PING"])?[0],
+        "-CLUSTERDOWN_READ",
+    );
+    let log = redis.call("SLOWLOG GET -1")?;
+    let stages = |command: &str| -> Result<Vec<u64>> {
+        let entry = log
+            .parts()
+            .iter()
+            .find(|it| it.parts()[3].to_string().starts_with(command))
+            .unwrap();
+        assert_eq!(entry.parts()[5].to_string(), "storefront");
+        let words = entry.parts()[3].parts().last().unwrap().to_string();
+        let millis = |it: &str| {
+            Ok(it
+                .split_once('=')
+                .unwrap()
+                .1
+                .trim_end_matches("ms")
+                .parse()?)
+        };
+        words.split(' ').map(millis).collect()
+    };
+    assert!(stages("[hgetall ada")?[2] >= 100 && stages("[ping")?[1] >= 100);
+    assert_eq!(
+        cluster
+            .client(NODE)
+            .metric("cartwheel_refused_reads_total", &[])?,
+        1.0
+    );
+    Ok(())
+}
+
+#[test]
+fn only_an_operator_sees_and_closes_another_tokens_connections() -> Result<()> {
+    let cluster = Guarded::plan()?;
+    let file = cluster.dir().join("tokens");
+    let tokens = [new_token(&file, "write")?, new_token(&file, "admin")?];
+    let mut guarded = Guarded::start(cluster, &["--tokens-file=tokens"])?;
+    wait_until_it_answers(&guarded.cluster, &tokens[1])?;
+    let [mut shop, mut operator] =
+        [0, 1].map(|_| Redis::connect(guarded.cluster.node(NODE).redis_addr).unwrap());
+    for (redis, (token, name)) in [&mut shop, &mut operator]
+        .into_iter()
+        .zip(tokens.iter().zip(["shop", "operator"]))
+    {
+        redis.pipeline(&[format!("AUTH {token}"), format!("CLIENT SETNAME {name}")])?;
+    }
+    let lines = fs::read_to_string(&file)?;
+    let user = &lines.split_once("write blake3:").unwrap().1[..8];
+    assert!(!shop.say("CLIENT LIST")?.contains("name=operator"));
+    assert_has(
+        operator.say("CLIENT LIST")?,
+        &format!("user={user} protocol=redis"),
+    );
+    assert_has(shop.say("CLIENT KILL ID 1")?, "-NOPERM");
+    assert_has(shop.say("SLOWLOG RESET")?, "-NOPERM");
+    assert_has(operator.say("CLIENT KILL TYPE normal")?, "-ERR syntax");
+    assert_eq!(operator.say(&format!("CLIENT KILL USER {user}"))?, ":1");
+    guarded.cluster.wait_for("the connection to close", |_| {
+        ensure!(shop.call("PING").is_err());
+        Ok(())
+    })
+}
