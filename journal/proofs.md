@@ -78,6 +78,9 @@ This assumes that a checkout gives one id for each line, which a shop can make u
 *An older add that one side lacks.* One side has adds *a* and *b*, and sells them as one line. The other has only *a* in one run, and only *b* in another. The first side's inputs are the same, so its id must equal that of *a* alone, and that of *b* alone.
 But a side that sells *a*, and later *b*, must give those different ids, or the shop drops a real sale.
 
+*An older add that has since been removed.* A line gets *n* keyed adds, and a removal's context can leave any of them as its oldest. A side that has only a resent copy of that one derives the id from its request. So the line must keep something of all *n* requests, against 3.
+That only a line's first add has a name is a choice. Naming every add takes a keyed write to 55 bytes more than a plain one, for each replica, where a test allows 48. It would help only lines of up to three adds, since further stamps are joined. A search found this case once in 52,000 requests through cuts.
+
 *Attempts on two sides of an even hour.* Each side sees one attempt at a keyed add to a cart that it knows nothing of, so its id depends only on the request and the time. Attempts up to two minutes apart must get the same id. By steps of two minutes, so must any two.
 But a key may be used again once it is forgotten, for a new sale. So some two attempts within two minutes get different ids. We make that one boundary in two hours.
 
