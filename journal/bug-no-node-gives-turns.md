@@ -45,9 +45,11 @@ A check by another model ran four clients on one key through real nodes. With a 
 
 - A volume that filled at once failed a commit, so its node was without a disk for a second. In four tries of five, 1 to 11 replies were duplicates.
 - While the keeper's own data center was cut off, turns were lost, although a third had room. Entries would have to agree on who is silent.
-- As room returned, one try of six had two duplicates. That was not traced. Thirteen more tries had none, nor have 300 such races in the simulator.
+- As room returned, one try of six had two duplicates. Thirteen more tries had none. A wider search in the simulator then found two causes of lost turns there, in 1 race of 300, and none in 5,000 with both mended:
+  - The owner that came back was sent an add after repair had brought it a later `DEL`. The home sifted no removal out of a report, so `HINCRBY` by 1 answered 0. It now does, if that removal has taken the add's own units.
+  - Each change of keepers has an edit worked out twice more, which used up its three holds. It gets four more after such a change.
 
-None of these breaks the promise, which is for a prompt owner. One that cannot write counts as out of reach, and the turns of its stand-in are a courtesy.
+Neither of the first two breaks the promise, which is for a prompt owner. One that cannot write counts as out of reach, and the turns of its stand-in are a courtesy.
 
 ## Tests
 

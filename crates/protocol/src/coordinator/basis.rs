@@ -35,7 +35,7 @@ pub struct InTurn {
 }
 
 impl InTurn {
-    /// A write that says it has been overtaken so often is merged as it is, out of turn.
+    /// A write that says it has been overtaken so often is merged as it is, out of turn. A change of keepers allows a few more.
     pub const MOST_HOLDS: u8 = 3;
     /// How long the last of those holds lasts.
     pub const LONGEST_HOLD: Duration = LATE_WORK.saturating_mul(Self::MOST_HOLDS as u32);

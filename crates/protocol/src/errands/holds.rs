@@ -80,7 +80,7 @@ impl Holds {
             let in_turn = Write {
                 takes_turn: true,
                 turn: Some(InTurn {
-                    times_overtaken: InTurn::MOST_HOLDS,
+                    times_overtaken: u8::MAX,
                     ..self.held.remove(at).1
                 }),
                 ..write.clone()

@@ -592,14 +592,17 @@ impl Write {
     }
 
     /// Takes later writes out of the reports, and says whether it could. Repair may have brought one to a replica first. It is
-    /// likelier that a replica has been told of an earlier removal, so none is undone.
+    /// likelier that a replica has been told of an earlier removal, so none is undone unless it has taken the write's own units.
     fn sift_reports(&mut self, sequels: &Sequels) -> bool {
         let (Some((_, own)), Some(known)) = (&self.report, &mut self.findings.known) else {
             return self.report.is_some();
         };
         if known != own {
+            let has_a_later_removal = self.new_units.without(&known.ended()) != self.new_units;
             match sequels.sift(&self.delta.parcel.key, self.waiter.id, &known.beyond(own)) {
-                Some(news) if !news.had_endings => *known = own.merge(&news.row),
+                Some(news) if !news.had_endings || has_a_later_removal => {
+                    *known = own.merge(&news.row)
+                }
                 _ => return false,
             }
         }

@@ -31,6 +31,8 @@ use crate::{InTurn, Map, Time};
 const FIRST_HOLD: Duration = LATE_WORK;
 /// A job that has let so many lapse is merged as it is, so that a slow entry's writes end too.
 const MOST_HOLDS: u8 = InTurn::MOST_HOLDS;
+/// Enough for turns to pass to another keeper, and back.
+const SPARE_HOLDS: u8 = 4;
 /// With so many waiting at all keys together, further requests are merged as they come.
 const MAX_WAITING: usize = 1 << 14;
 
@@ -329,8 +331,12 @@ impl Line {
         // A copy that lacks the last turn's delta is no measure.
         let newer = unmerged_since.map_or(newer, |_| Err(StoreUnavailable));
         let copy = newer.as_ref().ok().map(|(digest, _)| *digest);
+        // Each change of keepers has an edit worked out twice more, however prompt its entry is.
+        let has_changed_hands = turn.dc_of_entry(entry) != turn.dc
+            || !turn.peers.keepers.former(turn.partition_of(key)).is_empty();
+        let spare_holds = SPARE_HOLDS * u8::from(has_changed_hands);
         let step = match newer.map(|(_, page)| page) {
-            Ok(Some(page)) if holds < MOST_HOLDS => {
+            Ok(Some(page)) if holds < MOST_HOLDS + spare_holds => {
                 turn.counters.edits_overtaken += 1;
                 turn.peers.reply(entry, tag, Reply::Again(page));
                 None

@@ -87,7 +87,7 @@ fn commands_take_turns_as_their_owners_disk_fills_and_has_room_again() {
 
 #[test]
 fn commands_that_race_while_a_disk_fills_and_empties_get_the_replies_of_one_redis() {
-    for seed in 0..300 {
+    for seed in 0..900 {
         let mut rng = fastrand::Rng::with_seed(seed);
         let mut shop = Shop::new();
         shop.turn_to(&format!("k{seed}"));
