@@ -13,6 +13,7 @@ mod location;
 mod members;
 mod numbering;
 mod orders;
+mod owner_sets;
 mod placement;
 mod ring;
 
@@ -26,4 +27,5 @@ pub use key::{Key, KeyHash, MAX_KEY_BYTES, Partition, SLOTS, Space, WrongKeyLeng
 pub use members::{BUCKETS, Incarnation, Member, Members, NodeId, Phase};
 pub use numbering::NumberClaim;
 pub use orders::{Order, Orders, SignedOrder};
+pub use owner_sets::OwnerSet;
 pub use ring::{Layout, Owners, Ring};

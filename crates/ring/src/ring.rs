@@ -1,11 +1,12 @@
 //! The owners of every partition, across the data centers.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use smallvec::SmallVec;
 
 use crate::location::{Location, Locations};
 use crate::numbering::numbers_of;
+use crate::owner_sets::{OwnerSet, OwnerSets};
 use crate::placement::{Circle, Claimant, Plan};
 use crate::{
     Awaits, Change, ClusterHasher, Datacenters, Domain, Extra, Key, KeyHash, Member, Members,
@@ -116,6 +117,9 @@ pub struct Ring {
     plan: Datacenters,
     /// In that order.
     datacenters: Vec<Datacenter>,
+    partitions: u16,
+    /// Made on first use, since many rings are replaced before anybody asks.
+    sets: OnceLock<OwnerSets>,
 }
 
 /// One data center's part of the ring.
@@ -206,11 +210,14 @@ impl Datacenter {
         Some(self.by_id[at])
     }
 
-    fn owners(&self, partition: Partition) -> impl Iterator<Item = &Placed> {
+    fn seated(&self, partition: Partition) -> impl Iterator<Item = usize> {
         (self.placed_by.get(partition.index()))
             .map_or(&self.circle, |it| &self.earlier[usize::from(*it)])
             .seated(partition)
-            .map(|index| &self.members[index])
+    }
+
+    fn owners(&self, partition: Partition) -> impl Iterator<Item = &Placed> {
+        self.seated(partition).map(|index| &self.members[index])
     }
 }
 
@@ -220,7 +227,12 @@ impl Ring {
         let datacenters = (plan.names().iter())
             .map(|dc| Datacenter::new(layout, dc, plan.role_of(dc), members))
             .collect();
-        let mut ring = Self { plan, datacenters };
+        let mut ring = Self {
+            plan,
+            datacenters,
+            partitions: layout.partitions,
+            sets: OnceLock::new(),
+        };
         (0..ring.datacenters.len()).for_each(|dc| ring.postpone(layout, dc, members));
         ring
     }
@@ -293,7 +305,44 @@ impl Ring {
         })
     }
 
+    #[inline]
+    pub fn owner_set(&self, partition: Partition) -> OwnerSet {
+        self.sets().of(partition)
+    }
+
+    #[inline]
+    pub fn owners_of(&self, set: OwnerSet) -> &Owners {
+        self.sets().owners(set)
+    }
+
+    pub fn owner_sets(&self) -> impl ExactSizeIterator<Item = OwnerSet> + use<> {
+        self.sets().all()
+    }
+
+    /// In order. It looks at every partition.
+    pub fn partitions_of(&self, set: OwnerSet) -> impl Iterator<Item = Partition> {
+        self.sets().partitions(set)
+    }
+
+    #[inline]
+    fn sets(&self) -> &OwnerSets {
+        let seats = |partition, seats: &mut Vec<usize>| {
+            (self.datacenters.iter()).for_each(|dc| seats.extend(dc.seated(partition)));
+        };
+        let all = (0..self.partitions).map(Partition);
+        (self.sets).get_or_init(|| OwnerSets::new(all, seats, |it| self.seat_owners(it)))
+    }
+
+    /// A copy of what [`Self::owners_of`] lends.
+    #[inline]
     pub fn owners(&self, partition: Partition) -> Owners {
+        match self.sets.get() {
+            Some(sets) => sets.owners(sets.of(partition)).clone(),
+            None => self.seat_owners(partition),
+        }
+    }
+
+    fn seat_owners(&self, partition: Partition) -> Owners {
         let mut owners = Owners {
             nodes: SmallVec::new(),
             marks: self.plan.mark(),

@@ -20,6 +20,7 @@ struct Change {
 pub(crate) struct View {
     members: Members,
     ring: Ring,
+    ring_number: u32,
     /// It may be new, and this node may have yet to hear of the order that added it.
     own_dc: String,
     /// When the node last heard of a step of a change of data centers.
@@ -44,6 +45,7 @@ impl View {
         let members = Members::default();
         Self {
             ring: Ring::new(layout, &members),
+            ring_number: 0,
             members,
             own_dc: own_dc.to_owned(),
             stepped_at: None,
@@ -99,6 +101,7 @@ impl View {
         }
         if !news.is_empty() {
             let before = std::mem::replace(&mut self.ring, Ring::new(layout, &self.members));
+            self.ring_number += 1;
             let datacenters = self.ring.datacenters();
             let place = |record: &Arc<Member>| {
                 let dc = datacenters.index_of(&record.dc).unwrap_or_default();
@@ -177,6 +180,12 @@ impl View {
 
     pub fn ring(&self) -> &Ring {
         &self.ring
+    }
+
+    /// It rises with each new ring, and so whenever the [sets of owners](cartwheel_ring::OwnerSet) are numbered anew.
+    #[allow(dead_code)]
+    pub fn ring_number(&self) -> u32 {
+        self.ring_number
     }
 
     pub fn datacenters(&self) -> &Datacenters {
