@@ -265,6 +265,13 @@ impl<'a> Taking<'a> {
         Self::all_in(cart).any(|it| it.request == request && it.ballot.is_none())
     }
 
+    /// Whether a cart has the answer of a checkout that got a line, and its `old` copy had not seen that.
+    pub fn has_sold_since(cart: &'a Row, old: &Row) -> bool {
+        let is_news =
+            |it: &Self| it.ballot.is_none() && it.request != TWINS && !old.has_seen_any(it.dots);
+        Self::all_in(cart).any(|it| is_news(&it) && !it.taken().is_empty())
+    }
+
     /// The [lines](Standing::lines) of a request, and the change that saves its records again.
     pub fn recall(cart: &'a Row, request: &[u8; 16]) -> Option<(Row, Change)> {
         Self::standing(cart, request).map(|it| (it.lines, it.records))

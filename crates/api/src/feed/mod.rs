@@ -25,7 +25,7 @@ use tokio::sync::{Semaphore, mpsc};
 
 use self::cursor::Position;
 pub(crate) use self::cursor::{Cursor, Shard};
-pub(crate) use self::page::Trouble;
+pub(crate) use self::page::{Named, Trouble};
 
 /// Further questions get no answer, and are asked again for a later page.
 const MAX_WAITING_QUESTIONS: usize = 256;

@@ -58,6 +58,8 @@ pub(crate) struct Named {
     pub key: Key,
     /// How its copies have become empty.
     pub ends: Vec<Fate>,
+    /// When the last of its changes on this page was listed.
+    pub time: Timestamp,
 }
 
 /// The members, as this node knows them.
@@ -355,16 +357,19 @@ impl Gathered<'_> {
         2 * self.roster.away.len() < self.roster.present.len()
     }
 
-    /// The `limit` carts that changed first. A list waits at its first cart that is `unreadable`, and the others go on.
-    pub fn page(&self, limit: usize, unreadable: &HashSet<Key>) -> Page {
+    /// The `limit` carts that changed first, of those whose keys have this `prefix`. A list waits at its first cart that is `unreadable`, and the others go on.
+    pub fn page(&self, limit: usize, prefix: &[u8], unreadable: &HashSet<Key>) -> Page {
         let mut waiting = BTreeSet::new();
         let (mut carts, mut places) = (Vec::<Named>::new(), HashMap::<&Key, usize>::default());
         let mut taken = vec![0; self.answers.len()];
         let lists = (self.answers.values().enumerate())
             .map(|(list, it)| it.changes.iter().zip(0..).map(move |it| (it, list)));
         for ((change, number), list) in lists.kmerge_by(|a, b| a.0.0.time < b.0.0.time) {
-            let Change { key, fate, .. } = change;
-            if number == taken[list] && *fate == Fate::Unlisted {
+            let Change {
+                key, fate, time, ..
+            } = change;
+            if number == taken[list] && (*fate == Fate::Unlisted || !key.name().starts_with(prefix))
+            {
                 taken[list] += 1;
             } else if number == taken[list] && unreadable.contains(key) {
                 waiting.extend(self.answers.keys().nth(list).copied());
@@ -375,8 +380,10 @@ impl Gathered<'_> {
                     carts.push(Named {
                         key: key.clone(),
                         ends: Vec::new(),
+                        time: *time,
                     });
                 }
+                carts[place].time = carts[place].time.max(*time);
                 carts[place]
                     .ends
                     .extend((*fate != Fate::Written).then(|| fate.clone()));
@@ -484,7 +491,7 @@ mod tests {
                 roster: roster(),
                 _turn: pages.try_acquire().unwrap(),
             }
-            .page(1, &HashSet::default())
+            .page(1, &[], &HashSet::default())
         };
         roster().begin_round(&mut cursor, &answers(0..=LAST));
         let first = page(cursor, answers(0..LAST));

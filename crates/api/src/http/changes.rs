@@ -8,8 +8,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use cartwheel_protocol::{End, Found, Read};
-use cartwheel_ring::Key;
+use cartwheel_protocol::{End, Fate, Found, Read};
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -17,7 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{Cart, Problem, Reservation};
 use crate::check::Wrong;
-use crate::feed::{Cursor, Shard, Trouble};
+use crate::feed::{Cursor, Named, Shard, Trouble};
 use crate::listener::Shared;
 use crate::store::{Failure, Store};
 
@@ -37,6 +36,8 @@ struct ChangesQuery {
     /// The most carts on the page. 100 if absent.
     #[param(minimum = 1, maximum = 1000)]
     limit: Option<usize>,
+    /// Only the carts whose keys begin with this. Give it with every page: the cursor passes over the others.
+    prefix: Option<String>,
     /// Which of the `shards` readers this is, from 0. A cursor remembers both.
     #[param(maximum = 65_534)]
     shard: Option<u16>,
@@ -65,6 +66,12 @@ struct ChangedCart<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     cart_base64: Option<String>,
     cause: Cause,
+    /// A checkout was among the changes that emptied it. Absent if not.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    checked_out: bool,
+    /// When an owner last stored a change of it, in milliseconds since 1970. After an outage that may be later than the write.
+    changed_at: i64,
     #[serde(flatten)]
     contents: Cart<'a>,
 }
@@ -120,7 +127,11 @@ pub async fn read_changes(
     let gathered = feed.gather(cursor, limit).await?;
     let (mut unreadable, began) = (HashSet::default(), Instant::now());
     let (page, found) = loop {
-        let page = gathered.page(limit, &unreadable);
+        let page = gathered.page(
+            limit,
+            query.prefix.as_deref().unwrap_or_default().as_bytes(),
+            &unreadable,
+        );
         match (page.is_stuck, page.has_asked_all) {
             (true, true) => return Err(Failure::CannotList.into()),
             (true, false) => sleep(PAUSE_WHEN_STUCK).await,
@@ -153,19 +164,23 @@ pub async fn read_changes(
             Some(End::Emptied) => Cause::Delete,
             None => continue,
         };
-        states.push((named.key, cause, found));
+        states.push((named, cause, found));
     }
     let changes = states.iter().map(|it| ChangedCart::new(store, it));
     respond(changes.collect(), page.cursor, page.is_caught_up)
 }
 
 impl<'a> ChangedCart<'a> {
-    fn new(store: &Store, (key, cause, found): &'a (Key, Cause, Found)) -> Self {
+    fn new(store: &Store, (named, cause, found): &'a (Named, Cause, Found)) -> Self {
+        let key = &named.key;
         let is_binary = str::from_utf8(key.name()).is_err();
         Self {
             cart: String::from_utf8_lossy(key.name()).into(),
             cart_base64: is_binary.then(|| BASE64_STANDARD.encode(key.name())),
             cause: *cause,
+            checked_out: matches!(cause, Cause::Delete)
+                && named.ends.iter().any(Fate::is_a_checkout),
+            changed_at: named.time.0.cast_signed(),
             contents: match cause {
                 Cause::Expiry => Cart::expired(store, key, found),
                 Cause::Write | Cause::Delete => Cart::new(store, key, found),

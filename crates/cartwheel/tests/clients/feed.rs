@@ -1,6 +1,7 @@
 //! The change feed gives the last state of every cart.
 
 use std::collections::BTreeMap;
+use std::time::SystemTime;
 
 use anyhow::{Result, bail, ensure};
 use cartwheel_harness::Cluster;
@@ -379,4 +380,43 @@ fn the_storefronts_job_reminds_of_an_abandoned_cart_and_not_of_an_ordered_one() 
     redis.call("HSET cy pen 1")?;
     assert_eq!(job.hear()?, "cy has left 1 × pen");
     Ok(())
+}
+
+#[test]
+fn a_reader_can_follow_one_prefix_and_tell_a_checkout_from_an_emptied_cart() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let (mut redis, mut reader) = (redis(&cluster)?, Reader::begin(&mut cluster, "")?);
+    reader.cursor += "&prefix=cart%3A";
+    let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let began = now();
+    for key in ["session", "cart:sold", "cart:emptied", "cart:part"] {
+        redis.call(&format!("HSET {key} mug 1 pen 1"))?;
+    }
+    redis.pipeline(&[
+        "CART.TAKE cart:sold ID a",
+        "CART.TAKE cart:part ID b ITEMS 1 mug",
+    ])?;
+    redis.pipeline(&[
+        "CART.TAKE cart:emptied ID c ITEMS 1 hat",
+        "DEL cart:emptied",
+    ])?;
+    let wanted = json!({
+        "cart:emptied": ["delete", {}, null],
+        "cart:part": ["write", {"pen": 1}, null],
+        "cart:sold": ["delete", {}, true],
+    });
+    cluster.wait_for("the last states", |cluster| {
+        let page = cluster
+            .client(NODE)
+            .get(&format!("/v1/changes?cursor={}", reader.cursor))?
+            .json()?;
+        let brief = |it: &Value| {
+            assert!((began - 1000..=now()).contains(&it["changed_at"].as_u64().unwrap()));
+            let key = it["cart"].as_str().unwrap().to_owned();
+            (key, json!([it["cause"], it["items"], it["checked_out"]]))
+        };
+        let known = Value::from_iter(page["changes"].as_array().unwrap().iter().map(brief));
+        ensure!(known == wanted, "{known}");
+        Ok(())
+    })
 }

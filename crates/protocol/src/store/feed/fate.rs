@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cartwheel_causal::{Row, Span, Timestamp, makes_a_key};
+use cartwheel_causal::{Row, Span, TAKINGS_FIELD, Taking, Timestamp, makes_a_key};
 use cartwheel_expiry::Epitaph;
 use cartwheel_expiry::records::{DESTROYED, FIELDS, Lapse, Record};
 use cartwheel_expiry::timeline::Timeline;
@@ -22,7 +22,7 @@ pub enum Fate {
     Emptied,
     /// With the encoded row that has its last lines, and its epitaph.
     Expired(Bytes),
-    /// It was emptied. With an encoded row that has its epitaph.
+    /// It was emptied. With an encoded row that has its epitaph, and a dot in the checkouts' field if one of those has sold a line.
     Ended(Bytes),
     /// It has ended, but this copy missed too much to say how, or lacks its name. Only another owner's list has it.
     Unlisted,
@@ -55,7 +55,10 @@ impl Fate {
                 return Self::of_an_old_sweep(old, new, &destroyed);
             }
             let is_an_end = showed || has_news || before.expiry().is_some();
-            return is_an_end.then(|| Self::Ended(epitaph.saving().encode().into()));
+            let sale = Taking::has_sold_since(new, old)
+                .then(|| Row::live(TAKINGS_FIELD, Span::named_after(TAKINGS_FIELD)));
+            let ended = || epitaph.saving().merge(&sale.unwrap_or_default());
+            return is_an_end.then(|| Self::Ended(ended().encode().into()));
         };
         let is_swept = |row| Epitaph::saved_in(row).and_then(Epitaph::expiry) == Some(end);
         let was_known =
@@ -104,6 +107,11 @@ impl Fate {
                 Some((epitaph(&last), End::Expired(last.into())))
             }
         }
+    }
+
+    /// Whether a checkout was among the changes that emptied the cart.
+    pub fn is_a_checkout(&self) -> bool {
+        matches!(self, Self::Ended(row) if Row::decode(row).is_ok_and(|it| it.has_line(TAKINGS_FIELD)))
     }
 
     pub fn bytes(&self) -> usize {
