@@ -118,6 +118,9 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A full memory of own writes](own-writes-when-full.md): old writes become notes of their dots, and no connection is closed.
 - [Redis pipelines](redis-pipelines.md): commands run concurrently and stay in order for each key, and a queue beat futures by about a fifth.
 - [Stock Redis clients](stock-clients.md): pinging before giving out the cluster's map cut failover to about a second.
+- [A cut-off side fails one check, and goes on selling](failing-over.md): a check for balancers, stale reads by prefix, and how a proxy is known.
+- [Commands are timed at the door](timing-commands.md): what clients wait for, with their time in the socket.
+- [A checkout with a context takes whole lines, or their older units](buying-what-was-seen.md).
 - [A second port for cluster clients](cluster-port.md): one `MOVED` there announces a change of the map, and no plain client meets it.
 - [Errors, statuses and commands keep the meanings that clients give them](words-that-clients-know.md): stock clients act on them unasked.
 - [Transactions](transactions.md): `MULTI` works on one key, after refusing it let discarded writes through.
