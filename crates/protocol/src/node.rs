@@ -754,6 +754,9 @@ impl Node {
         self.deliver_loopback();
         self.local.turn().update_leases();
         self.save_pairs();
+        if self.background.is_in_a_hurry(&self.local) && self.gate.is_open() {
+            self.next_tick = self.next_tick.min(self.local.real_now);
+        }
         let awaits_time = self.local.leases.timekeeper.is_awaited();
         if awaits_time || self.coordinator.in_flight() > 0 || self.serve.is_busy() {
             self.next_tick = self.next_tick.min(self.local.real_now + BUSY_TICK);

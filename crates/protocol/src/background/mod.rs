@@ -83,7 +83,7 @@ impl Background {
             }
         }
         if self.is_ready(local) {
-            self.catch_up.go_on_planning(local, &mut self.syncs);
+            self.catch_up.take_slice(local, &mut self.syncs);
             self.syncs.tick(local);
             self.catch_up.credit(local, self.syncs.take_finished());
         }
@@ -267,7 +267,12 @@ impl Background {
     }
 
     pub fn has_work_under_way(&self) -> bool {
-        self.syncs.len() > 0 || self.catch_up.is_planning() || !self.sweeper.is_idle()
+        self.syncs.len() > 0 || !self.sweeper.is_idle()
+    }
+
+    /// Whether it has stopped only to give clients a turn.
+    pub fn is_in_a_hurry(&self, local: &Local) -> bool {
+        self.catch_up.has_slices_left() && local.store.is_open()
     }
 
     fn is_ready(&mut self, local: &mut Local) -> bool {

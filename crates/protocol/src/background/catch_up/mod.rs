@@ -9,7 +9,7 @@
 mod progress;
 mod relief;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use cartwheel_ring::{NodeId, Partition, Phase};
@@ -43,8 +43,8 @@ const HEAD_START_PER_MEMBER: Duration = millis(25);
 /// How far past the owners, in its own data center's preference list, a node looks for a former voter before it sweeps.
 const LIKELY_PREDECESSORS: usize = 3;
 
-/// A plan is made in slices of so many partitions, one at each tick, so that requests never wait long for it.
-const SLICE: usize = 2048;
+/// Plans are made and syncs counted in slices of so many partitions, one at each turn. That holds requests up for half a millisecond.
+const SLICE: usize = 128;
 /// A partition costs as much again for every so many members, any of which may be absent or swept.
 const MEMBERS_PER_COST: usize = 64;
 
@@ -93,6 +93,8 @@ pub(super) struct CatchUp {
     next_plan: Time,
     /// The plan that is being made, and the first partition that it has yet to look at.
     draft: Option<(BTreeMap<Ask, Wanted>, Partition)>,
+    /// The syncs and inquiries that have finished, and have yet to be counted.
+    uncounted: VecDeque<Synced>,
 }
 
 impl CatchUp {
@@ -106,7 +108,7 @@ impl CatchUp {
             (self.progress, self.asked, self.draft) = Default::default();
             return;
         }
-        if !local.view.founded || local.now < self.next_plan || self.is_planning() {
+        if !local.view.founded || local.now < self.next_plan || self.has_slices_left() {
             return;
         }
         self.next_plan = local.now + ASK_INTERVAL;
@@ -131,12 +133,20 @@ impl CatchUp {
         self.go_on_planning(local, syncs);
     }
 
-    pub fn is_planning(&self) -> bool {
-        self.draft.is_some()
+    pub fn has_slices_left(&self) -> bool {
+        self.draft.is_some() || !self.uncounted.is_empty()
     }
 
-    /// Takes the next slice. One plan has all the partitions, since a peer is asked one thing at a time.
-    pub fn go_on_planning(&mut self, local: &mut Local, syncs: &mut Syncs) {
+    /// Counting goes first, or a plan would ask again for what has come.
+    pub fn take_slice(&mut self, local: &mut Local, syncs: &mut Syncs) {
+        match self.uncounted.is_empty() {
+            true => self.go_on_planning(local, syncs),
+            false => self.go_on_counting(local),
+        }
+    }
+
+    /// One plan has all the partitions, since a peer is asked one thing at a time.
+    fn go_on_planning(&mut self, local: &mut Local, syncs: &mut Syncs) {
         let is_current = self.basis.members == local.view.digest();
         let Some((mut plan, first)) = self.draft.take().filter(|_| is_current) else {
             return;
@@ -500,12 +510,29 @@ impl CatchUp {
         }
     }
 
-    /// Counts the syncs and inquiries that have finished.
+    /// Takes the syncs and inquiries that have finished, and counts a slice of them unless others are waiting.
     pub fn credit(&mut self, local: &mut Local, finished: Vec<Synced>) {
-        if finished.is_empty() {
-            return;
+        // Pairs hear of peers in other ways too, and must do so in order.
+        for it in finished
+            .iter()
+            .filter(|it| it.is_inquiry && it.epoch.is_some())
+        {
+            let (state, pairing) = (it.testimony.state, it.testimony.pairing);
+            (local.partitions.pairs).hear(it.partition, it.peer, state, pairing);
         }
+        let is_first = self.uncounted.is_empty() && !finished.is_empty();
+        self.uncounted.extend(finished);
+        if is_first {
+            self.go_on_counting(local);
+        }
+    }
+
+    fn go_on_counting(&mut self, local: &mut Local) {
         self.check_epoch(local);
+        let slice = Vec::from_iter(self.uncounted.drain(..self.uncounted.len().min(SLICE)));
+        if self.uncounted.is_empty() {
+            self.uncounted = VecDeque::new();
+        }
         for Synced {
             peer,
             partition,
@@ -513,12 +540,9 @@ impl CatchUp {
             testimony,
             epoch,
             ..
-        } in finished
+        } in slice
         {
             let counts = epoch == Some(self.epoch);
-            if is_inquiry && epoch.is_some() {
-                (local.partitions.pairs).hear(partition, peer, testimony.state, testimony.pairing);
-            }
             for (purpose, is_fruitful) in
                 [(Purpose::CatchUp, !is_inquiry), (Purpose::Inquiry, counts)]
             {
@@ -623,6 +647,7 @@ impl CatchUp {
                 basis,
                 list_changed,
                 has_leavers,
+                uncounted: std::mem::take(&mut self.uncounted),
                 ..Self::default()
             };
         }
