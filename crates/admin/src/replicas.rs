@@ -267,7 +267,7 @@ impl Admin {
         let mut own = self
             .call(Request::Inspect {
                 key,
-                page: PageCursor::FIRST,
+                page: PageCursor::FIRST.into(),
                 is_local: true,
                 max_bytes,
             })
@@ -289,7 +289,7 @@ impl Admin {
     ) -> Result<Vec<Inspected>, NotFetched> {
         self.call(Request::Inspect {
             key: key.clone(),
-            page,
+            page: page.into(),
             is_local: false,
             max_bytes,
         })

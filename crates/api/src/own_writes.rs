@@ -503,10 +503,10 @@ mod tests {
         let limits = crate::limits::limits();
         let own_writes = OwnWrites::new(&limits);
         let finish = |demands| {
-            let mut outcome = Ok(Reply::Found(Found {
+            let mut outcome = Ok(Reply::Found(Box::new(Found {
                 degraded: false,
                 ..degraded_read()
-            }));
+            })));
             own_writes.take_in(&key(0), demands, &mut outcome);
             outcome
         };

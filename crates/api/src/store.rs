@@ -107,7 +107,11 @@ impl Store {
     }
 
     pub async fn write(&self, client: &Client, write: Write) -> Result<Saved, Failure> {
-        saved(client.call(&self.handle, Request::Write(write)).await)
+        saved(
+            client
+                .call(&self.handle, Request::Write(write.into()))
+                .await,
+        )
     }
 
     /// Whether this node's reads are, as a rule, not degraded. Anyone may ask, so the node is asked only now and then.
@@ -163,7 +167,7 @@ impl Store {
 
 pub fn found(outcome: Result<Reply, Stopped>) -> Result<Found, Failure> {
     match outcome.or(Err(Failure::ReadStopped))? {
-        Reply::Found(found) => Ok(found),
+        Reply::Found(found) => Ok(*found),
         Reply::Refused(refusal) => Err(refusal.into()),
         Reply::TooLarge { .. } => unreachable!("such a read is made again"),
         Reply::Saved(_) | Reply::Inspected(_) | Reply::Listed(_) => {
@@ -174,7 +178,7 @@ pub fn found(outcome: Result<Reply, Stopped>) -> Result<Found, Failure> {
 
 pub fn saved(outcome: Result<Reply, Stopped>) -> Result<Saved, Failure> {
     match outcome.or(Err(Failure::WriteStopped))? {
-        Reply::Saved(saved) => Ok(saved),
+        Reply::Saved(saved) => Ok(*saved),
         Reply::Refused(refusal) => Err(refusal.into()),
         Reply::Found(_) | Reply::TooLarge { .. } | Reply::Inspected(_) | Reply::Listed(_) => {
             unreachable!("a write is saved or refused")

@@ -624,7 +624,7 @@ impl Node {
             &body
             && self.must_ask_time_for(&ask.key)
         {
-            return self.await_time(Held::Message(from, body));
+            return self.await_time(Held::Message(from, body.into()));
         }
         let local = &mut self.local;
         if let Body::Serve(item) = body {

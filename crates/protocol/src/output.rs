@@ -10,7 +10,7 @@ use crate::{Message, Reply, Ticket, Voucher};
 #[derive(Debug)]
 #[allow(
     clippy::large_enum_variant,
-    reason = "a box would cost each reply an allocation"
+    reason = "a box would cost each message an allocation"
 )]
 pub enum Output {
     /// Never addressed to the node's own id. Drop it if the member has no known address.

@@ -32,12 +32,12 @@ impl Ticket {
 
 #[derive(Debug, Clone)]
 pub enum Request {
-    Read(Read),
-    Write(Write),
+    Read(Box<Read>),
+    Write(Box<Write>),
     /// Each owner's own copy, fit to answer or not, with no merge and no repair.
     Inspect {
         key: Key,
-        page: PageCursor,
+        page: Box<PageCursor>,
         /// Only this node's copy, whether it is an owner or not.
         is_local: bool,
         /// As [`Read::max_bytes`], for each copy.
@@ -50,9 +50,9 @@ impl Request {
     /// `None` for a listing, which is about no one key.
     pub fn key(&self) -> Option<&Key> {
         match self {
-            Self::Read(Read { key, .. })
-            | Self::Write(Write { key, .. })
-            | Self::Inspect { key, .. } => Some(key),
+            Self::Read(read) => Some(&read.key),
+            Self::Write(write) => Some(&write.key),
+            Self::Inspect { key, .. } => Some(key),
             Self::List(_) => None,
         }
     }
@@ -80,6 +80,8 @@ pub struct Read {
     pub with_receipts: bool,
     /// Whether to fill in [`Found::basis`].
     pub is_for_edit: bool,
+    /// No context is taken from the answer, and no write is built on it.
+    pub only_shows: bool,
     /// The tokens of writes that the answer must include, merged; empty for none.
     pub after: Row,
     /// Where an object's page starts: [`PageCursor::FIRST`], or an earlier page's `next`.
@@ -102,6 +104,7 @@ impl Read {
             shares_receipts: false,
             with_receipts: false,
             is_for_edit: false,
+            only_shows: false,
             after: Row::default(),
             page: PageCursor::FIRST,
             max_bytes: usize::MAX,
@@ -219,8 +222,8 @@ impl Edit {
 
 #[derive(Debug, Clone)]
 pub enum Reply {
-    Found(Found),
-    Saved(Saved),
+    Found(Box<Found>),
+    Saved(Box<Saved>),
     Inspected(Vec<Inspected>),
     Listed(Listed),
     /// No refusal: the read is to be made again, with a [`Read::max_bytes`] of at least `bytes`.

@@ -149,12 +149,12 @@ async fn answer(
     let written = match request {
         Request::Read(read) => {
             let outcome;
-            (outcome, permit) = read_within_budget(&store.handle, client, read, None).await;
+            (outcome, permit) = read_within_budget(&store.handle, client, *read, None).await;
             store::found(outcome)
                 .map(|found| put_json(&Cart::new(store, &key, &found), output))
                 .map_err(Problem::from)
         }
-        Request::Write(write) => Receipt::of(store, client, write)
+        Request::Write(write) => Receipt::of(store, client, *write)
             .await
             .map(|(receipt, _)| put_json(&receipt, output)),
         _ => unreachable!("a plain request reads or writes one cart"),

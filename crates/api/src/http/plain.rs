@@ -127,11 +127,14 @@ impl<'a> Plain<'a> {
             Query::parse(checker, self.query).ok()?,
         );
         match self.caller.method {
-            Method::GET => query.read(checker, key).ok().map(Request::Read),
+            Method::GET => query
+                .read(checker, key)
+                .ok()
+                .map(|it| Request::Read(it.into())),
             _ => decode_write(checker, key, self.body, query.w, self.idempotency_key)
                 .ok()
                 .filter(|(_, lifetime)| lifetime.is_none())
-                .map(|(write, _)| Request::Write(write)),
+                .map(|(write, _)| Request::Write(write.into())),
         }
     }
 }

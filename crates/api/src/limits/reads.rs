@@ -137,7 +137,11 @@ pub async fn read_within_budget(
             };
         }
         let key = permit.as_ref().map(|_| read.key.clone());
-        match memory.client().call(handle, Request::Read(read)).await {
+        match memory
+            .client()
+            .call(handle, Request::Read(read.into()))
+            .await
+        {
             Ok(Reply::TooLarge { read: again, bytes }) => {
                 read = *again;
                 known_bytes = Some(bytes);
@@ -182,7 +186,7 @@ pub async fn read_together(
             return Ok(None);
         };
         let calls = stream::iter(reads.clone())
-            .map(|read| memory.client().call(handle, Request::Read(read)));
+            .map(|read| memory.client().call(handle, Request::Read(read.into())));
         let mut outcomes: Vec<_> = calls.buffered(READS_AT_ONCE).collect().await;
         (reads.iter().zip(&mut outcomes)).for_each(|(read, outcome)| amend(read, outcome));
         let mut found = Vec::new();

@@ -33,11 +33,11 @@ pub async fn save(
         return Ok(None);
     }
     let only_renews = adds.is_empty() && lifetime.is_some();
-    let write = Request::Write(Write {
+    let write = Request::Write(Box::new(Write {
         lifetime,
         is_still_wanted: lifetime.map(|_| client.while_open()),
         ..adding(key.clone(), adds)
-    });
+    }));
     let mut saved = match store::saved(execution.save(key, write).await) {
         Err(Failure::Refused(
             Refusal::NotANumber

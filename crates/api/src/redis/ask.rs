@@ -19,8 +19,9 @@ impl Ask {
     pub fn show(key: Key, view: View, freshness: Freshness) -> Self {
         let mut read = Read::of(key);
         freshness.apply(&mut read);
+        read.only_shows = true;
         Self {
-            request: Request::Read(read),
+            request: Request::Read(read.into()),
             shape: Shape::View(view),
         }
     }
@@ -33,7 +34,7 @@ impl Ask {
             quantity,
         };
         Self {
-            request: Request::Write(adding(key.clone(), vec![add])),
+            request: Request::Write(adding(key.clone(), vec![add]).into()),
             shape: Shape::Quantity { key, field },
         }
     }

@@ -422,7 +422,7 @@ impl<'a> Attempt<'a> {
                 turn,
                 ..Write::of(self.key.clone(), Edit::Cart(Vec::new()))
             };
-            _ = Box::pin(client.call(&store.handle, Request::Write(pass))).await;
+            _ = Box::pin(client.call(&store.handle, Request::Write(pass.into()))).await;
         }
     }
 
@@ -469,9 +469,16 @@ impl<'a> Attempt<'a> {
                 timestamp: found.moment.clocks.map(|it| it.latest).unwrap_or_default(),
                 ..Write::of(self.key.clone(), Edit::Cart(changes))
             };
-            let saved = match self.execution.save(self.key, Request::Write(write)).await {
+            let saved = match self
+                .execution
+                .save(self.key, Request::Write(write.into()))
+                .await
+            {
                 Ok(node::Reply::Found(found)) => {
-                    return Ok(Continue(Some(Snapshot { found, permit })));
+                    return Ok(Continue(Some(Snapshot {
+                        found: *found,
+                        permit,
+                    })));
                 }
                 Ok(
                     node::Reply::TooLarge { .. }

@@ -22,10 +22,6 @@ use crate::check::{Checker, MAX_CHANGES, Wrong};
 /// The words after a command's name.
 pub type Args<'a> = &'a [&'a [u8]];
 
-#[expect(
-    clippy::large_enum_variant,
-    reason = "nearly every command is the large one"
-)]
 pub enum Command {
     Node(Work),
     /// It needs nothing of the node, so the session answers it from its words, or finds its script.
@@ -33,10 +29,6 @@ pub enum Command {
 }
 
 /// What the node must do for a command that has been checked.
-#[expect(
-    clippy::large_enum_variant,
-    reason = "a box would cost the busiest commands an allocation"
-)]
 pub enum Work {
     Own(Ask),
     /// One read, whose reply is about as large as the row at most.

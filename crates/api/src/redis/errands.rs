@@ -76,7 +76,7 @@ impl Errand {
                 let key = write.key.clone();
                 let (mut saved, _) = write_with_lifetime(store, client, write, lifetime).await?;
                 own_writes.remember(&key, &mut saved);
-                let mut outcome = Ok(node::Reply::Saved(saved));
+                let mut outcome = Ok(node::Reply::Saved(saved.into()));
                 if let (Some(_), Ok(node::Reply::Saved(saved))) =
                     (shape.expiry_in(&outcome), &mut outcome)
                 {

@@ -201,7 +201,7 @@ impl Execution<'_> {
             ..read
         };
         let (key, demands) = (read.key.clone(), own_writes.demands_of_read(&read));
-        let mut outcome = client.call(&store.handle, Request::Read(read)).await;
+        let mut outcome = client.call(&store.handle, Request::Read(read.into())).await;
         own_writes.take_in(&key, demands, &mut outcome);
         if let Ok(node::Reply::TooLarge { bytes, .. }) = outcome {
             room.fetch_max(with_room_to_grow(bytes), Relaxed);

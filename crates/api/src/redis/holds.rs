@@ -235,7 +235,9 @@ impl<'a> Holds<'a> {
                 ..self.empty_write(at)
             };
             self.held.push(at);
-            let mut outcome = client.call(&store.handle, Request::Write(hold)).await;
+            let mut outcome = client
+                .call(&store.handle, Request::Write(hold.into()))
+                .await;
             if matches!(outcome, Ok(Reply::Saved(_))) {
                 self.lacks_a_home = true;
                 continue;
@@ -245,7 +247,7 @@ impl<'a> Holds<'a> {
             let Ok(Reply::Found(found)) = outcome else {
                 return None;
             };
-            self.found[at] = found;
+            self.found[at] = *found;
             first.get_or_insert_with(Instant::now);
         }
         first.or_else(|| Some(Instant::now()))
@@ -267,7 +269,9 @@ impl<'a> Holds<'a> {
     async fn send(&self, passes: Vec<Write>) {
         let Environment { store, client, .. } = self.execution.environment;
         for pass in passes {
-            _ = client.call(&store.handle, Request::Write(pass)).await;
+            _ = client
+                .call(&store.handle, Request::Write(pass.into()))
+                .await;
         }
     }
 

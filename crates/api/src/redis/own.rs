@@ -68,7 +68,7 @@ fn get(checker: &Checker, key: Key, mut args: Args, usage: &str) -> Parsed {
     read.after = checker.after(&read.key, &tokens)?;
     Ok(Work::Own(Ask {
         shape: Shape::Contents(read.key.clone()),
-        request: Request::Read(read),
+        request: Request::Read(read.into()),
     }))
 }
 
@@ -204,7 +204,7 @@ pub fn obj_del(checker: &Checker, args: Args) -> Parsed {
 fn with_receipt(write: Write) -> Work {
     Work::Own(Ask {
         shape: Shape::Receipt(write.key.clone()),
-        request: Request::Write(write),
+        request: Request::Write(write.into()),
     })
 }
 
@@ -259,7 +259,7 @@ impl<'a> Options<'a> {
         match self.lifetime {
             Some(lifetime) => Work::Errand(Errand::Renewing((write, shape).into(), lifetime)),
             None => Work::Own(Ask {
-                request: Request::Write(write),
+                request: Request::Write(write.into()),
                 shape,
             }),
         }

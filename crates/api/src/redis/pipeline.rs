@@ -769,7 +769,7 @@ impl<'a> Pipeline<'a> {
                 return (answered(failure, Reply::new(protocol)), None);
             }
             let (outcome, permit) = match request {
-                Request::Read(read) => execution.fetch(read, None).await,
+                Request::Read(read) => execution.fetch(*read, None).await,
                 request => match client.ensure_nothing_dropped() {
                     Ok(()) => (execution.save(&key, request).await, None),
                     failure => return (answered(failure, Reply::new(protocol)), None),
@@ -835,7 +835,7 @@ fn render(
     if let Shape::View(View::Some(fields)) = shape
         && let Ok(node::Reply::Found(found)) = outcome
     {
-        return Piecewise::begin(found, std::mem::take(fields), reply).map(Box::new);
+        return Piecewise::begin(*found, std::mem::take(fields), reply).map(Box::new);
     }
     if let Err(failure) = shape.fill(outcome, store, reply) {
         reply.failure(&failure);

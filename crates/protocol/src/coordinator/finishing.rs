@@ -155,15 +155,15 @@ impl merge::Door for Door {
     }
 
     async fn read_guest(&self, read: Read, _: Option<usize>) -> Result<(Found, ()), Failure> {
-        match self.call(Request::Read(read)).await {
-            Some(Reply::Found(found)) if !found.degraded => Ok((found, ())),
+        match self.call(Request::Read(read.into())).await {
+            Some(Reply::Found(found)) if !found.degraded => Ok((*found, ())),
             _ => Err(Failure::Passing),
         }
     }
 
     async fn write(&self, write: Write) -> Result<Saved, Failure> {
-        match self.call(Request::Write(write)).await {
-            Some(Reply::Saved(saved)) => Ok(saved),
+        match self.call(Request::Write(write.into())).await {
+            Some(Reply::Saved(saved)) => Ok(*saved),
             _ => Err(Failure::Passing),
         }
     }

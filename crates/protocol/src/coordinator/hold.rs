@@ -90,7 +90,7 @@ impl Holding {
 
     fn end_with_no_turn(&mut self, local: &mut Local) -> Progress {
         local.counters.turns_lost += 1;
-        self.end(local, Reply::Saved(Saved::default()))
+        self.end(local, Reply::Saved(Saved::default().into()))
     }
 
     fn end(&mut self, local: &mut Local, reply: Reply) -> Progress {

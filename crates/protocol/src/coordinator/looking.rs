@@ -101,7 +101,7 @@ impl Looks {
             _ => None,
         };
         if let Some(waiting) = self.waiting.remove(&ticket) {
-            waiting.go_on(local, writes, found);
+            waiting.go_on(local, writes, found.map(|it| *it));
         }
     }
 

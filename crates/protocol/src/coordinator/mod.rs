@@ -181,24 +181,24 @@ impl Coordinator {
                 found.unheard = desk.unheard.count(local);
                 local.counters.reads += 1;
                 local.counters.leased_reads += 1;
-                return local.reply(ticket, Reply::Found(found));
+                return local.reply(ticket, Reply::Found(found.into()));
             }
             Request::Read(read) => {
-                Readers::join(local, &mut desk.read_convoys, Asker::Client(ticket), read)
+                Readers::join(local, &mut desk.read_convoys, Asker::Client(ticket), *read)
             }
-            Request::Write(crate::Write {
-                key,
-                turn: Some(turn),
-                only_holds: true,
-                ..
-            }) => self.begin(local, |local, id| {
-                UnderWay::Hold(Holding::new(local, id, ticket, key, turn).into())
-            }),
+            Request::Write(write)
+                if write.only_holds
+                    && let Some(turn) = write.turn.clone() =>
+            {
+                self.begin(local, |local, id| {
+                    UnderWay::Hold(Holding::new(local, id, ticket, write.key, turn).into())
+                })
+            }
             Request::Write(ref write) if let Some(turn) = write.ended_turn() => {
                 return write::pass(local, ticket, &write.key, turn);
             }
             Request::Write(write) => {
-                let waiting = Writer::start(local, &mut desk.write_convoys, ticket, write, came);
+                let waiting = Writer::start(local, &mut desk.write_convoys, ticket, *write, came);
                 desk.looks.arriving.extend(waiting);
             }
             Request::Inspect {
@@ -208,7 +208,7 @@ impl Coordinator {
                 max_bytes,
             } => {
                 let read = Read {
-                    page,
+                    page: *page,
                     max_bytes,
                     ..Read::of(key)
                 };

@@ -45,6 +45,7 @@ pub(super) struct Question {
 impl Question {
     fn read(&self, after: Row, max_bytes: usize) -> Read {
         Read {
+            only_shows: false,
             key: self.key.clone(),
             r: self.r,
             strict: self.strict,
@@ -104,7 +105,7 @@ impl Reader {
             (Asker::Client(ticket), Ok(found)) => {
                 local.counters.reads += 1;
                 local.counters.degraded_reads += u64::from(found.degraded);
-                local.reply(ticket, Reply::Found(found));
+                local.reply(ticket, Reply::Found(found.into()));
             }
             (Asker::Client(ticket), Err(refusal)) => {
                 local.counters.refused_reads += 1;
@@ -175,6 +176,7 @@ impl Readers {
             page,
             max_bytes,
             evidence,
+            only_shows: _,
         } = read;
         let question = Question {
             key,

@@ -203,7 +203,7 @@ impl Recounts {
             unreported = tally::after(&unreported, &add.delta, &recount.fields);
             let at_its_turn = add.known.as_deref().unwrap_or(&unreported);
             let known = news.map(|news| Arc::new(at_its_turn.merge(news)));
-            local.reply(ticket, Reply::Saved(Saved { known, ..add }));
+            local.reply(ticket, Reply::Saved(Box::new(Saved { known, ..add })));
         }
     }
 }

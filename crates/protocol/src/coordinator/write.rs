@@ -512,7 +512,7 @@ impl Writing {
                 in_turn += kept_turns;
                 adds.push((ticket, saved));
             } else {
-                local.reply(ticket, Reply::Saved(saved));
+                local.reply(ticket, Reply::Saved(saved.into()));
             }
         }
         if !adds.is_empty() {
@@ -577,7 +577,7 @@ pub(super) fn compare_rings(local: &mut Local, with: NodeId) {
 /// Lets go of the key that an edit holds, which has come to no change.
 pub(super) fn pass(local: &mut Local, ticket: Ticket, key: &Key, turn: &InTurn) {
     let_go(local, key, turn);
-    local.reply(ticket, Reply::Saved(Saved::default()));
+    local.reply(ticket, Reply::Saved(Saved::default().into()));
 }
 
 pub(super) fn let_go(local: &mut Local, key: &Key, turn: &InTurn) {

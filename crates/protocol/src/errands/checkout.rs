@@ -215,7 +215,8 @@ impl Checkout {
                 let stopped = found.decoded.unfinished_merges();
                 if times_overtaken > 0 {
                     let pass = Write::of(key.clone(), Edit::Cart(Vec::new()));
-                    door.call(Request::Write(Write { turn, ..pass })).await;
+                    door.call(Request::Write(Box::new(Write { turn, ..pass })))
+                        .await;
                 } else {
                     drop(turn);
                 }
@@ -269,8 +270,8 @@ impl Checkout {
                 takes_turn: true,
                 ..write
             };
-            cart = match door.call(Request::Write(write)).await {
-                Some(Reply::Found(newer)) => (newer, permit),
+            cart = match door.call(Request::Write(write.into())).await {
+                Some(Reply::Found(newer)) => (*newer, permit),
                 Some(
                     Reply::TooLarge { .. }
                     | Reply::Refused(Refusal::OnlyDegraded | Refusal::Unavailable),

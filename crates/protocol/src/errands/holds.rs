@@ -46,9 +46,9 @@ impl Holds {
                 only_holds: true,
                 ..empty_write(key.clone(), turn.clone())
             };
-            match door.call(Request::Write(hold)).await {
+            match door.call(Request::Write(hold.into())).await {
                 Some(Reply::Saved(_)) => continue,
-                Some(Reply::Found(newer)) => *found = newer,
+                Some(Reply::Found(newer)) => *found = *newer,
                 _ => has_all = false,
             }
             got_first.get_or_insert_with(|| door.timestamp());
@@ -85,8 +85,8 @@ impl Holds {
                 }),
                 ..write.clone()
             };
-            match door.call(Request::Write(in_turn)).await {
-                Some(Reply::Saved(saved)) => return Ok(saved),
+            match door.call(Request::Write(in_turn.into())).await {
+                Some(Reply::Saved(saved)) => return Ok(*saved),
                 Some(Reply::Refused(refusal @ crate::Refusal::Unconfirmed { .. })) => {
                     return Err(refusal.into());
                 }
@@ -99,7 +99,8 @@ impl Holds {
 
     pub async fn release(&mut self, door: &impl Door) {
         while let Some((key, turn)) = self.held.pop() {
-            door.call(Request::Write(empty_write(key, turn))).await;
+            door.call(Request::Write(empty_write(key, turn).into()))
+                .await;
         }
     }
 

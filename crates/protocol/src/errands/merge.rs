@@ -486,14 +486,16 @@ impl Merge {
                 max_bytes,
                 ..Read::of(self.cart.clone())
             };
-            match door.call(Request::Read(read)).await {
+            match door.call(Request::Read(read.into())).await {
                 Some(Reply::TooLarge { bytes, .. }) => {
                     max_bytes = bytes + bytes / 8;
                     both_bytes = Some(guest.bytes() + max_bytes);
                 }
                 reply => {
                     let mut shopper = match reply {
-                        Some(Reply::Found(found)) if found.source == Source::FitCopy => Some(found),
+                        Some(Reply::Found(found)) if found.source == Source::FitCopy => {
+                            Some(*found)
+                        }
                         _ => None,
                     };
                     if asks_all && shopper.as_ref().is_none_or(|it| it.degraded) {

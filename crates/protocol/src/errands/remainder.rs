@@ -60,7 +60,7 @@ impl Remainder {
             max_bytes: self.bytes.saturating_add(D::SMALL_ROW_BYTES),
             ..Read::of(cart.clone())
         };
-        let found = match door.call(Request::Read(read)).await {
+        let found = match door.call(Request::Read(read.into())).await {
             Some(Reply::Found(found)) if found.source == Source::FitCopy => found,
             _ => {
                 *degraded = true;

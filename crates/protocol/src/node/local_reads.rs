@@ -62,7 +62,7 @@ impl Node {
             ) = (true, answer);
             match event {
                 Held::Request(ticket, request, came) => self.admit_request(ticket, request, came),
-                Held::Message(from, body) => self.route(from, body),
+                Held::Message(from, body) => self.route(from, *body),
             }
             (
                 self.is_serving_timed_reads,

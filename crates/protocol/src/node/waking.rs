@@ -25,7 +25,7 @@ const MAX_HELD_EVENTS: usize = 4096;
 pub(super) enum Held {
     /// With when it came.
     Request(Ticket, Request, Time),
-    Message(ReplyTo, Body),
+    Message(ReplyTo, Box<Body>),
 }
 
 impl Node {
@@ -189,7 +189,7 @@ impl Node {
 
     pub(super) fn hold_message(&mut self, from: ReplyTo, body: Body) {
         if self.held.len() < MAX_HELD_EVENTS {
-            self.held.push(Held::Message(from, body));
+            self.held.push(Held::Message(from, body.into()));
         } else if matches!(body, Body::Serve(_)) {
             self.local.peers.hang_up(from.node);
         }
@@ -533,7 +533,7 @@ impl Node {
         for event in std::mem::take(&mut self.held) {
             match event {
                 Held::Request(ticket, request, came) => self.admit_request(ticket, request, came),
-                Held::Message(from, body) if self.gate.is_open() => self.route(from, body),
+                Held::Message(from, body) if self.gate.is_open() => self.route(from, *body),
                 Held::Message(..) => {}
             }
             self.deliver_loopback();

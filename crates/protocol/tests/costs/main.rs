@@ -70,20 +70,20 @@ impl Kind {
             ..write(cart, vec![change])
         };
         Request::Write(match self {
-            Self::Read => return Request::Read(Read::of(key(cart))),
-            Self::Add => write(cart, vec![add(0)]),
-            Self::Increment => Write {
+            Self::Read => return Request::Read(Read::of(key(cart)).into()),
+            Self::Add => write(cart, vec![add(0)]).into(),
+            Self::Increment => Box::new(Write {
                 report: true,
                 needs_numbers: true,
                 takes_turn: true,
                 ..write(cart, vec![add(0)])
-            },
-            Self::KeyedAdd => Write {
+            }),
+            Self::KeyedAdd => Box::new(Write {
                 idempotency_key: Some("the same for every cart".into()),
                 ..write(cart, vec![add(0)])
-            },
-            Self::Set => edit(Change::assigning_number(field(1), 3)),
-            Self::Remove => edit(Change::Remove { field: field(2) }),
+            }),
+            Self::Set => edit(Change::assigning_number(field(1), 3)).into(),
+            Self::Remove => edit(Change::Remove { field: field(2) }).into(),
         })
     }
 }
@@ -114,10 +114,12 @@ fn check(case: Case, table: [(Kind, Ceilings); 6]) {
         expires_in: lifetime,
         ..write(cart, (0..5).map(add).collect())
     };
-    for_each_cart(&mut rig, |cart| Request::Write(fill(cart)));
+    for_each_cart(&mut rig, |cart| Request::Write(fill(cart).into()));
     if case == Case::InACut {
         rig.cut_off = Some(1);
-        for_each_cart(&mut rig, |cart| Request::Write(write(cart, vec![add(4)])));
+        for_each_cart(&mut rig, |cart| {
+            Request::Write(write(cart, vec![add(4)]).into())
+        });
     }
     let mut excesses = Vec::new();
     println!("{case:?}: {}", Spent::NAMES.join(", "));
@@ -126,7 +128,7 @@ fn check(case: Case, table: [(Kind, Ceilings); 6]) {
             Reply::Found(found) => found.context(),
             other => panic!("{other:?}"),
         };
-        let found = for_each_cart(&mut rig, |cart| Request::Read(Read::of(key(cart))));
+        let found = for_each_cart(&mut rig, |cart| Request::Read(Read::of(key(cart)).into()));
         let contexts: Vec<Context> = found.into_iter().map(context).collect();
         rig.spent = Spent::default();
         for_each_cart(&mut rig, |cart| kind.request(cart, &contexts[cart]));

@@ -291,7 +291,8 @@ impl Cluster {
                     .page
                     .and_then(|id| call(id).next_page.clone())
                     .unwrap_or(PageCursor::FIRST);
-                Request::Read(Read {
+                Request::Read(Box::new(Read {
+                    only_shows: false,
                     is_hurried: false,
                     shares_receipts: false,
                     with_receipts: false,
@@ -309,9 +310,9 @@ impl Cluster {
                         Evidence::None
                     },
                     key: key.clone(),
-                })
+                }))
             }
-            history::Request::Write(write) => Request::Write(Write {
+            history::Request::Write(write) => Request::Write(Box::new(Write {
                 context: match write.context {
                     Some(id) => Some(
                         signer
@@ -337,7 +338,7 @@ impl Cluster {
                             .map(|(read, deadline)| call(read).moment.assigning(deadline)),
                     ),
                 )
-            }),
+            })),
         })
     }
 

@@ -49,7 +49,7 @@ fn race(cluster: &mut Cluster, adds: impl Iterator<Item = Write>, gap: Duration)
             cluster.run_for(gap);
             cluster.resume(home);
         }
-        cluster.begin_unrecorded(entry, Request::Write(add))
+        cluster.begin_unrecorded(entry, Request::Write(add.into()))
     }));
     cluster.run_for(seconds(2));
     let mut sums = vec![0; tickets.len()];

@@ -16,7 +16,10 @@ fn an_add_to_text_is_refused_although_the_other_owners_are_slow() {
         let [a, b, c] = cluster.owners(&key).try_into().unwrap();
         let write = |change| Write::of(key.clone(), Edit::Cart(vec![change]));
         let (field, value) = (field.into(), "blue".into());
-        cluster.ask_unrecorded(a, Request::Write(write(Change::Set { field, value })));
+        cluster.ask_unrecorded(
+            a,
+            Request::Write(write(Change::Set { field, value }).into()),
+        );
         let link = SlowLink {
             delay: millis(500),
             ..SlowLink::default()
@@ -29,7 +32,7 @@ fn an_add_to_text_is_refused_although_the_other_owners_are_slow() {
             needs_numbers: true,
             ..write(Change::Add { field, quantity })
         };
-        let reply = cluster.ask_unrecorded(a, Request::Write(add));
+        let reply = cluster.ask_unrecorded(a, Request::Write(add.into()));
         assert!(
             matches!(reply, Some(Reply::Refused(refusal)) if refusal == expected),
             "{reply:?}"
@@ -49,15 +52,18 @@ fn an_add_to_a_string_is_refused_although_the_lines_of_an_expired_cart_are_still
     let lifetime = Some(millis(300));
     cluster.ask_unrecorded(
         0,
-        Request::Write(Write {
+        Request::Write(Box::new(Write {
             lifetime,
             ..add.clone()
-        }),
+        })),
     );
     cluster.run_for(millis(500));
     let (field, value) = (STRING_FIELD.into(), "blue".into());
-    cluster.ask_unrecorded(0, Request::Write(write(Change::Set { field, value })));
-    let reply = cluster.ask_unrecorded(0, Request::Write(add));
+    cluster.ask_unrecorded(
+        0,
+        Request::Write(write(Change::Set { field, value }).into()),
+    );
+    let reply = cluster.ask_unrecorded(0, Request::Write(add.into()));
     assert!(
         matches!(reply, Some(Reply::Refused(Refusal::OnlyAString))),
         "{reply:?}"
@@ -68,7 +74,7 @@ fn an_add_to_a_string_is_refused_although_the_lines_of_an_expired_cart_are_still
 fn nearly_fill(cluster: &mut Cluster) {
     let set = Change::assigning_number(b"mug"[..].into(), i64::MAX - 2);
     let write = Write::of(cart("k"), Edit::Cart(vec![set]));
-    cluster.ask_unrecorded(0, Request::Write(write));
+    cluster.ask_unrecorded(0, Request::Write(write.into()));
 }
 
 /// As `HINCRBY` does.
@@ -79,7 +85,7 @@ fn add_mugs(cluster: &mut Cluster, via: Host, quantity: u32) -> Option<Reply> {
         report: true,
         ..Write::of(cart("k"), Edit::Cart(vec![Change::Add { field, quantity }]))
     };
-    cluster.ask_unrecorded(via, Request::Write(add))
+    cluster.ask_unrecorded(via, Request::Write(add.into()))
 }
 
 #[test]
@@ -107,7 +113,7 @@ fn an_add_that_overflows_a_number_which_its_home_has_missed_stays_and_shows_the_
     let Some(Reply::Saved(saved)) = add_mugs(&mut cluster, 2, 3) else {
         panic!("the add was not saved");
     };
-    let read = cluster.ask_unrecorded(1, Request::Read(Read::of(cart("k"))));
+    let read = cluster.ask_unrecorded(1, Request::Read(Read::of(cart("k")).into()));
     let Some(Reply::Found(found)) = read else {
         panic!("the cart was not read");
     };
@@ -126,7 +132,10 @@ fn an_add_with_an_idempotency_key_is_kept_once_beside_text_that_its_home_has_mis
         it.to == 2 && ((it.from == 0 && it.carries_write()) || it.perhaps().is_background())
     });
     let (field, value) = (b"mug"[..].into(), "blue".into());
-    cluster.ask_unrecorded(0, Request::Write(write(Change::Set { field, value })));
+    cluster.ask_unrecorded(
+        0,
+        Request::Write(write(Change::Set { field, value }).into()),
+    );
     let (field, quantity) = (b"mug"[..].into(), 1);
     let add = Write {
         needs_numbers: true,
@@ -134,10 +143,10 @@ fn an_add_with_an_idempotency_key_is_kept_once_beside_text_that_its_home_has_mis
         ..write(Change::Add { field, quantity })
     };
     for _ in 0..2 {
-        let reply = cluster.ask_unrecorded(2, Request::Write(add.clone()));
+        let reply = cluster.ask_unrecorded(2, Request::Write(add.clone().into()));
         assert!(matches!(reply, Some(Reply::Saved(_))), "{reply:?}");
     }
-    let read = cluster.ask_unrecorded(1, Request::Read(Read::of(key)));
+    let read = cluster.ask_unrecorded(1, Request::Read(Read::of(key).into()));
     let Some(Reply::Found(found)) = read else {
         panic!("the cart was not read");
     };

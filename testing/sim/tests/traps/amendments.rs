@@ -159,10 +159,10 @@ fn renewal(key: &Key, item: Option<&str>, lifetime: Duration) -> Request {
         field: item.as_bytes().into(),
         quantity: 1,
     };
-    Request::Write(Write {
+    Request::Write(Box::new(Write {
         lifetime: Some(lifetime),
         ..Write::of(key.clone(), Edit::Cart(Vec::from_iter(item.map(add))))
-    })
+    }))
 }
 
 /// `None` if it needs a read.
@@ -320,7 +320,7 @@ fn a_carts_first_adds_share_the_deadline_that_one_of_them_brings() {
         );
         cluster.begin_unrecorded(first, renewal(&key, Some("mug"), seconds(1000)));
         cluster.run_for(Duration::from_micros(round as u64 / 9 * 50));
-        cluster.begin_unrecorded(second, Request::Write(pen));
+        cluster.begin_unrecorded(second, Request::Write(pen.into()));
         cluster.run_for(millis(500));
         let renewed = [(); 2].map(|()| match cluster.take_unrecorded() {
             Some((_, Reply::Saved(saved))) => saved.renewed,

@@ -346,7 +346,7 @@ fn save_a_pen_on_one_node(cluster: &mut Cluster, host: Host, key: &Key) {
         w: Some(1),
         ..Write::of(key.clone(), pen)
     };
-    let reply = cluster.ask_unrecorded(host, Request::Write(write));
+    let reply = cluster.ask_unrecorded(host, Request::Write(write.into()));
     assert!(matches!(reply, Some(Reply::Saved(_))), "{reply:?}");
 }
 

@@ -575,7 +575,7 @@ fn a_checkout_keeps_its_turn_until_its_lines_have_left() {
         };
         cluster
             .borrow_mut()
-            .begin_unrecorded(host, Request::Write(add));
+            .begin_unrecorded(host, Request::Write(add.into()));
         cluster.borrow_mut().run_for(millis(60));
         assert_eq!(
             shown(&mut cluster.borrow_mut(), host, &key),

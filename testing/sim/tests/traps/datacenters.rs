@@ -525,13 +525,16 @@ fn a_cluster_that_is_put_back_to_before_it_grew_has_its_old_w() {
     cluster.run_for(seconds(10));
     let write = cluster.begin_unrecorded(
         A,
-        cartwheel_protocol::Request::Write(cartwheel_protocol::Write::of(
-            cart("ada"),
-            cartwheel_protocol::Edit::Cart(vec![cartwheel_causal::Change::Add {
-                field: b"mug"[..].into(),
-                quantity: 1,
-            }]),
-        )),
+        cartwheel_protocol::Request::Write(
+            cartwheel_protocol::Write::of(
+                cart("ada"),
+                cartwheel_protocol::Edit::Cart(vec![cartwheel_causal::Change::Add {
+                    field: b"mug"[..].into(),
+                    quantity: 1,
+                }]),
+            )
+            .into(),
+        ),
     );
     cluster.run_for(seconds(5));
     assert!(

@@ -16,8 +16,12 @@ fn a_removal_is_saved_in_time_though_its_look_is_not_answered() {
     let (mut cluster, [a, ..]) = nine(&key);
     let write = |change| Write::of(key.clone(), Edit::Cart(vec![change]));
     let (field, value) = (details_of(b"mug"), "blue".into());
-    cluster.ask_unrecorded(a, Request::Write(write(Change::Set { field, value })));
-    let Some(Reply::Found(found)) = cluster.ask_unrecorded(a, Request::Read(Read::of(key.clone())))
+    cluster.ask_unrecorded(
+        a,
+        Request::Write(write(Change::Set { field, value }).into()),
+    );
+    let Some(Reply::Found(found)) =
+        cluster.ask_unrecorded(a, Request::Read(Read::of(key.clone()).into()))
     else {
         panic!("the cart cannot be read");
     };
@@ -27,7 +31,7 @@ fn a_removal_is_saved_in_time_though_its_look_is_not_answered() {
         has_old_context: true,
         ..write(Change::Clear)
     };
-    cluster.begin_unrecorded(a, Request::Write(clear));
+    cluster.begin_unrecorded(a, Request::Write(clear.into()));
     cluster.run_for(seconds(1));
     let reply = cluster.take_unrecorded();
     assert!(matches!(reply, Some((_, Reply::Saved(_)))), "{reply:?}");
@@ -60,7 +64,7 @@ pub fn edit(cluster: &mut Cluster, host: Host, changes: Vec<Change>) {
         has_old_context: true,
         ..Write::of(cart("k"), Edit::Cart(changes))
     };
-    let reply = cluster.ask_unrecorded(host, Request::Write(write));
+    let reply = cluster.ask_unrecorded(host, Request::Write(write.into()));
     assert!(matches!(reply, Some(Reply::Saved(_))), "{reply:?}");
 }
 
@@ -101,7 +105,7 @@ fn a_unit_that_overtakes_a_removal_in_another_data_center_never_has_the_old_pric
                     w: (host == c).then_some(1),
                     ..Write::of(cart("k"), Edit::Cart(changes))
                 };
-                cluster.ask_unrecorded(host, Request::Write(write));
+                cluster.ask_unrecorded(host, Request::Write(write.into()));
                 cluster.run_for(millis(50));
             }
             cluster.release();

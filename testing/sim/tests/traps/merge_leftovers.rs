@@ -78,7 +78,7 @@ fn clear(cluster: &mut Cluster, host: Host, seen: &Found, w: Option<usize>) {
         w,
         ..Write::of(cart(ADA), Edit::Cart(vec![Change::Clear]))
     };
-    let reply = cluster.ask_unrecorded(host, Request::Write(write));
+    let reply = cluster.ask_unrecorded(host, Request::Write(write.into()));
     assert!(matches!(reply, Some(Reply::Saved(_))), "{reply:?}");
 }
 
@@ -102,7 +102,7 @@ fn a_line_that_stayed_with_the_guest_moves_although_a_later_removal_was_in_sight
         w: Some(1),
         ..Write::of(cart(ADA), Edit::Cart(vec![Change::Remove { field }]))
     };
-    cluster.ask_unrecorded(a, Request::Write(write));
+    cluster.ask_unrecorded(a, Request::Write(write.into()));
     assert!(merge(&mut cluster, a, [GUEST, ADA], plain()));
     in_the_end(&mut cluster);
     merge(&mut cluster, a, [GUEST, ADA], plain());
@@ -147,7 +147,7 @@ fn a_line_that_stayed_with_the_guest_moves_although_the_removal_was_never_confir
         ..Write::of(cart(ADA), Edit::Cart(vec![Change::Clear]))
     };
     cluster.isolate(&[c]);
-    let reply = cluster.ask_unrecorded(c, Request::Write(write));
+    let reply = cluster.ask_unrecorded(c, Request::Write(write.into()));
     assert!(!matches!(reply, Some(Reply::Saved(_))));
     assert!(merge(&mut cluster, a, [GUEST, ADA], max()));
     assert_eq!(in_the_end(&mut cluster), ["2 mug", ""]);

@@ -132,15 +132,15 @@ impl merge::Door for Door<'_, '_> {
     }
 
     async fn read_guest(&self, read: Read, _: Option<usize>) -> Result<(Found, ()), Refused> {
-        match self.call(Request::Read(read)).await {
-            Some(Reply::Found(found)) => Ok((found, ())),
+        match self.call(Request::Read(read.into())).await {
+            Some(Reply::Found(found)) => Ok((*found, ())),
             _ => Err(Refused),
         }
     }
 
     async fn write(&self, write: Write) -> Result<Saved, Refused> {
-        match self.call(Request::Write(write)).await {
-            Some(Reply::Saved(saved)) => Ok(saved),
+        match self.call(Request::Write(write.into())).await {
+            Some(Reply::Saved(saved)) => Ok(*saved),
             _ => Err(Refused),
         }
     }
@@ -227,7 +227,7 @@ fn guest_with_mugs(level: Level) -> (Cluster, [Host; 3]) {
 
 /// Gives it time to be saved, unless it has to wait for its turn.
 fn begin(cluster: &mut Cluster, host: Host, write: Write) {
-    cluster.begin_unrecorded(host, Request::Write(write));
+    cluster.begin_unrecorded(host, Request::Write(write.into()));
     cluster.run_for(millis(60));
 }
 
@@ -266,7 +266,7 @@ fn an_add_beside_a_login_does_not_expire_with_the_guests_emptied_cart() {
         for_each_race(|cluster, [merger, adder], step| {
             merge_beside(cluster, merger, Terms::default(), step, |cluster| {
                 if is_renewed_first {
-                    cluster.ask_unrecorded(adder, Request::Write(renewal(Vec::new())));
+                    cluster.ask_unrecorded(adder, Request::Write(renewal(Vec::new()).into()));
                 }
                 begin(cluster, adder, in_turn(GUEST, vec![adding("pen", 1)]));
             });
@@ -366,7 +366,7 @@ fn remove_beside_a_merge(
             is_for_edit: true,
             ..Read::of(cart(key))
         };
-        let reply = cluster.ask_unrecorded(remover, Request::Read(read));
+        let reply = cluster.ask_unrecorded(remover, Request::Read(read.into()));
         remove(cluster, reply);
     });
     for _ in 0..10 {
@@ -449,7 +449,7 @@ fn add_beside_a_login_whose_node_fails(is_renewed_first: bool) {
                         takes_turn: false,
                         ..renewal(Vec::new())
                     };
-                    cluster.ask_unrecorded(a, Request::Write(renewal));
+                    cluster.ask_unrecorded(a, Request::Write(renewal.into()));
                 }
                 save(cluster, a, cart(GUEST), None, adding("pen", 1));
                 let others = Vec::from_iter(cluster.hosts().filter(|it| *it != entry));
@@ -541,7 +541,7 @@ fn a_merge_moves_all_that_its_turn_finds_although_the_guest_never_rests() {
             let lowering = seen.lowering(&Default::default(), b"mug", 1).unwrap();
             for change in [lowering.change, adding("mug", 2)] {
                 let write = in_turn(GUEST, vec![change]);
-                cluster.begin_unrecorded(editor, Request::Write(write));
+                cluster.begin_unrecorded(editor, Request::Write(write.into()));
             }
             cluster.run_for(millis(30));
             most = most.max(read(cluster, editor, GUEST).decoded.quantity(b"mug"));

@@ -19,8 +19,8 @@ pub fn read(cluster: &mut Cluster, host: Host, key: &str) -> Found {
         evidence: Evidence::Clocks,
         ..Read::of(cart(key))
     };
-    match cluster.ask_unrecorded(host, Request::Read(read)) {
-        Some(Reply::Found(found)) => found,
+    match cluster.ask_unrecorded(host, Request::Read(read.into())) {
+        Some(Reply::Found(found)) => *found,
         other => panic!("the read got {other:?}"),
     }
 }
@@ -32,8 +32,8 @@ pub fn shown(cluster: &mut Cluster, host: Host, key: &str) -> String {
 }
 
 pub fn write(cluster: &mut Cluster, host: Host, write: Write) -> Saved {
-    match cluster.ask_unrecorded(host, Request::Write(write)) {
-        Some(Reply::Saved(saved)) => saved,
+    match cluster.ask_unrecorded(host, Request::Write(write.into())) {
+        Some(Reply::Saved(saved)) => *saved,
         other => panic!("the write got {other:?}"),
     }
 }
@@ -512,7 +512,7 @@ fn a_removal_through_a_home_that_lacks_the_merge_takes_nothing_from_the_shopper(
             ..Write::of(cart(GUEST), Edit::Cart(vec![remove_hat()]))
         };
         let late = cluster.take_held();
-        cluster.begin_unrecorded(c, Request::Write(write));
+        cluster.begin_unrecorded(c, Request::Write(write.into()));
         cluster.run_for(millis(50));
         late.into_iter().for_each(|it| cluster.deliver(it));
         cluster.run_for(seconds(1));
@@ -574,7 +574,7 @@ fn a_removal_with_w_1_before_the_merge_has_arrived_takes_nothing_from_the_shoppe
         has_old_context: true,
         ..Write::of(cart(GUEST), Edit::Cart(vec![remove_hat()]))
     };
-    let reply = cluster.ask_unrecorded(c, Request::Write(write));
+    let reply = cluster.ask_unrecorded(c, Request::Write(write.into()));
     assert!(matches!(reply, Some(Reply::Saved(_))), "{reply:?}");
     cluster.release();
     assert_nothing_is_lost(&mut cluster);
@@ -679,7 +679,7 @@ fn no_read_after_a_heal_shows_a_retried_add_that_both_sides_merged_twice() {
                 Edit::Cart(vec![Change::Add { field, quantity }]),
             )
         };
-        cluster.ask_unrecorded(host, Request::Write(write));
+        cluster.ask_unrecorded(host, Request::Write(write.into()));
         merge_after(&mut cluster, host, Row::default());
     }
     cluster.heal();

@@ -19,7 +19,7 @@ fn give_lifetime(cluster: &mut Cluster, host: Host, lifetime: u64) {
         lifetime: Some(seconds(lifetime)),
         ..Write::of(cart(ADA), Edit::Cart(Vec::new()))
     };
-    let reply = cluster.ask_unrecorded(host, Request::Write(write));
+    let reply = cluster.ask_unrecorded(host, Request::Write(write.into()));
     assert!(matches!(reply, Some(Reply::Saved(_))), "{reply:?}");
 }
 

@@ -518,8 +518,8 @@ fn save_all(
     changes: Vec<cartwheel_causal::Change>,
 ) -> Saved {
     let write = cartwheel_protocol::Write::of(key.clone(), Edit::Cart(changes));
-    match cluster.ask_unrecorded(via, Request::Write(write)) {
-        Some(Reply::Saved(saved)) => saved,
+    match cluster.ask_unrecorded(via, Request::Write(write.into())) {
+        Some(Reply::Saved(saved)) => *saved,
         other => panic!("the write got {other:?}"),
     }
 }

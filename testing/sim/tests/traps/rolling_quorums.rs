@@ -37,10 +37,10 @@ fn reads_meet_writes_at_every_step_of_a_change_of_quorums() {
                 let saved = ask(
                     &mut cluster,
                     writer,
-                    Request::Write(Write::of(key.clone(), add)),
+                    Request::Write(Write::of(key.clone(), add).into()),
                 );
                 let Some(Reply::Found(found)) =
-                    ask(&mut cluster, reader, Request::Read(Read::of(key)))
+                    ask(&mut cluster, reader, Request::Read(Read::of(key).into()))
                 else {
                     panic!("the cart was not read");
                 };
@@ -76,9 +76,9 @@ fn the_file_of_a_member_that_is_down_makes_nobody_refuse() {
             field: b"mug"[..].into(),
             quantity: 1,
         }]);
-        let saved = cluster.ask_unrecorded(0, Request::Write(Write::of(cart("k"), add)));
+        let saved = cluster.ask_unrecorded(0, Request::Write(Write::of(cart("k"), add).into()));
         assert!(matches!(saved, Some(Reply::Saved(_))), "{saved:?}");
-        let found = cluster.ask_unrecorded(0, Request::Read(Read::of(cart("k"))));
+        let found = cluster.ask_unrecorded(0, Request::Read(Read::of(cart("k")).into()));
         assert!(matches!(found, Some(Reply::Found(it)) if !it.degraded));
 
         cluster.resume(2);

@@ -16,7 +16,7 @@ fn clear(seen: OperationId) -> Write {
 }
 
 fn context_bytes(cluster: &mut Cluster, key: &Key) -> usize {
-    match cluster.ask_unrecorded(B, Request::Read(Read::of(key.clone()))) {
+    match cluster.ask_unrecorded(B, Request::Read(Read::of(key.clone()).into())) {
         Some(Reply::Found(found)) => found.context().encode().len(),
         other => panic!("the read got {other:?}"),
     }

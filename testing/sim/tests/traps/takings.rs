@@ -14,7 +14,7 @@ fn add_after_taking(full_carts: u8) {
     let mut cluster = Cluster::settled(shape, 0);
     let mut saves = |change| {
         let write = Write::of(cart("till"), Edit::Cart(vec![change]));
-        let reply = cluster.ask_unrecorded(0, Request::Write(write));
+        let reply = cluster.ask_unrecorded(0, Request::Write(write.into()));
         matches!(reply, Some(Reply::Saved(_)))
     };
     for order in 0..full_carts {

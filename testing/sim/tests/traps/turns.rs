@@ -141,11 +141,11 @@ impl Call {
     }
 
     fn read(&self, key: Key) -> Request {
-        Request::Read(Read {
+        Request::Read(Box::new(Read {
             is_for_edit: self.job().kind() != Kind::Read,
             evidence: self.job().evidence(),
             ..Read::of(key)
-        })
+        }))
     }
 
     fn work_out(&mut self, number: usize, key: &Key, found: &Found) -> Option<Write> {
@@ -235,12 +235,12 @@ impl Shop {
             times_read: 0,
         };
         let request = match call.job().as_adds().filter(|_| orders.len() == 1) {
-            Some((adds, None)) => Request::Write(Write {
+            Some((adds, None)) => Request::Write(Box::new(Write {
                 report: true,
                 takes_turn: true,
                 lifetime: self.renews.then_some(seconds(3600)),
                 ..Write::of(key, Edit::Cart(adds))
-            }),
+            })),
             _ => call.read(key),
         };
         self.asked.insert(
@@ -289,7 +289,7 @@ impl Shop {
                     Some(write) => {
                         _ = self.asked.insert(
                             self.cluster
-                                .begin_unrecorded(call.host, Request::Write(write)),
+                                .begin_unrecorded(call.host, Request::Write(write.into())),
                             number,
                         )
                     }
@@ -320,7 +320,9 @@ impl Shop {
             idempotency_key: Some("click".into()),
             ..Write::of(self.key.clone(), Edit::Cart(add))
         };
-        let ticket = self.cluster.begin_unrecorded(host, Request::Write(write));
+        let ticket = self
+            .cluster
+            .begin_unrecorded(host, Request::Write(write.into()));
         self.clicks.insert(ticket);
     }
 
@@ -563,7 +565,7 @@ fn recounts_after_an_owner_has_been_away(pulls: bool) -> u64 {
     let away = shop.cluster.isolate(&shop.entries[..1]);
     let add = Job::of(Command::of(Add(0).step())).as_adds().unwrap().0;
     let write = Write::of(shop.key.clone(), Edit::Cart(add));
-    (shop.cluster).begin_unrecorded(shop.entries[1], Request::Write(write));
+    (shop.cluster).begin_unrecorded(shop.entries[1], Request::Write(write.into()));
     shop.cluster.run_for(seconds(3));
     assert!(matches!(
         shop.cluster.take_unrecorded(),
@@ -617,7 +619,7 @@ fn commands_take_turns_at_rows_that_are_not_in_memory() {
     shop.run_for(millis(50));
     // Other rows take its place in memory.
     for other in 0..30 {
-        let read = Request::Read(Read::of(cart(&format!("other{other}"))));
+        let read = Request::Read(Read::of(cart(&format!("other{other}"))).into());
         shop.cluster.begin_unrecorded(shop.entries[0], read);
     }
     shop.cluster.run_for(millis(100));
@@ -685,7 +687,7 @@ fn an_edit_that_starts_over_with_dots_in_hand_leaves_no_gap() {
         shop.wait();
     }
     shop.assert_one_redis();
-    let read = Request::Read(Read::of(shop.key.clone()));
+    let read = Request::Read(Read::of(shop.key.clone()).into());
     shop.cluster.begin_unrecorded(slow, read);
     shop.cluster.run_for(millis(100));
     let Some((_, Reply::Found(found))) = shop.cluster.take_unrecorded() else {
@@ -809,7 +811,7 @@ fn an_add_is_not_told_of_removed_units_whose_removal_a_later_edit_repeats() {
         shop.send(0, &[Set(0, 100)]);
         shop.run_for(seconds(1));
         let (stand_in, key) = (shop.entries[1], shop.key.clone());
-        let read = Request::Read(Read::of(key.clone()));
+        let read = Request::Read(Read::of(key.clone()).into());
         let Some(Reply::Found(found)) = shop.cluster.ask_unrecorded(stand_in, read) else {
             panic!("the read failed");
         };
@@ -824,7 +826,9 @@ fn an_add_is_not_told_of_removed_units_whose_removal_a_later_edit_repeats() {
             ..Write::of(key, Edit::Cart(vec![cartwheel_causal::Change::Clear]))
         };
         crate::sharing::notice_the_cut(&mut shop.cluster, stand_in, &shop.key);
-        let reply = shop.cluster.ask_unrecorded(stand_in, Request::Write(clear));
+        let reply = shop
+            .cluster
+            .ask_unrecorded(stand_in, Request::Write(clear.into()));
         assert!(matches!(reply, Some(Reply::Saved(_))));
 
         shop.cluster

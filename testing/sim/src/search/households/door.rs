@@ -73,9 +73,8 @@ impl Door {
         }
         let reply = self.link.call(self.host, request, patience).await;
         self.clocks.set(clocks(&self.link, self.host).await);
-        if let Some(
-            Reply::Found(Found { degraded: true, .. }) | Reply::Saved(Saved { degraded: true, .. }),
-        ) = reply
+        if matches!(&reply, Some(Reply::Found(it)) if it.degraded)
+            || matches!(&reply, Some(Reply::Saved(it)) if it.degraded)
         {
             self.is_degraded.set(true);
         }
@@ -84,15 +83,18 @@ impl Door {
 
     async fn read(&self, read: Read) -> Result<Found, Failure> {
         let evidence = Evidence::Clocks;
-        match self.call(Request::Read(Read { evidence, ..read })).await? {
-            Reply::Found(found) => Ok(found),
+        match self
+            .call(Request::Read(Box::new(Read { evidence, ..read })))
+            .await?
+        {
+            Reply::Found(found) => Ok(*found),
             _ => Err(Failure::Refused),
         }
     }
 
     pub async fn save(&self, write: Write) -> Result<Saved, Failure> {
-        match self.call(Request::Write(write)).await? {
-            Reply::Saved(saved) => Ok(saved),
+        match self.call(Request::Write(write.into())).await? {
+            Reply::Saved(saved) => Ok(*saved),
             _ => Err(Failure::Refused),
         }
     }

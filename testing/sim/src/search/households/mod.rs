@@ -79,7 +79,9 @@ impl World {
         for household in std::mem::take(&mut self.households) {
             let carts = Vec::from_iter(household.carts.iter().map(|key| {
                 let host = self.cluster.owners(key)[0];
-                match (self.cluster).ask_unrecorded(host, Request::Read(Read::of(key.clone()))) {
+                match (self.cluster)
+                    .ask_unrecorded(host, Request::Read(Read::of(key.clone()).into()))
+                {
                     Some(Reply::Found(found)) if !found.degraded => Unit::all_in(&found.decoded),
                     other => panic!("the last read of {key:?} got {other:?}"),
                 }

@@ -15,7 +15,7 @@ fn begin_removal(cluster: &mut Cluster, host: Host, removal: Vec<Change>) {
         has_old_context: true,
         ..Write::of(cart("k"), Edit::Cart(removal))
     };
-    cluster.begin_unrecorded(host, Request::Write(write));
+    cluster.begin_unrecorded(host, Request::Write(write.into()));
 }
 
 #[test]
@@ -37,7 +37,7 @@ fn add_while_a_removal_is_held(after: std::time::Duration) {
         cluster.run_until(seconds(1), |it| !it.held().is_empty());
         cluster.run_for(after);
         let add = Write::of(cart("k"), Edit::Cart(vec![add(b"mug")]));
-        cluster.begin_unrecorded(a, Request::Write(add));
+        cluster.begin_unrecorded(a, Request::Write(add.into()));
         cluster.run_for(millis(20));
         cluster.release();
         cluster.run_for(seconds(60));
@@ -63,7 +63,7 @@ fn a_removal_that_another_home_has_saved_leaves_a_later_unit_no_price_at_its_fir
         });
         assert!(is_answered);
         let add = Write::of(cart("k"), Edit::Cart(vec![add(b"mug")]));
-        cluster.begin_unrecorded(a, Request::Write(add));
+        cluster.begin_unrecorded(a, Request::Write(add.into()));
         cluster.run_for(millis(20));
         cluster.release();
         cluster.run_for(seconds(60));

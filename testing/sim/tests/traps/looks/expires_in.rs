@@ -41,8 +41,8 @@ fn removal(cluster: &mut Cluster, via: Host, item: &[u8], lifetime: Duration) ->
 }
 
 fn ask(cluster: &mut Cluster, via: Host, write: &Write) -> Result<Saved, Refusal> {
-    match cluster.ask_unrecorded(via, Request::Write(write.clone())) {
-        Some(Reply::Saved(saved)) => Ok(saved),
+    match cluster.ask_unrecorded(via, Request::Write(write.clone().into())) {
+        Some(Reply::Saved(saved)) => Ok(*saved),
         Some(Reply::Refused(refusal)) => Err(refusal),
         other => panic!("the write got {other:?}"),
     }
@@ -56,7 +56,7 @@ fn deadline(cluster: &mut Cluster, via: Host) -> Option<Deadline> {
 fn no_node_has_an_add_without_its_deadline() {
     for level in [Level::V12, Level::V13] {
         let (mut cluster, owners @ [a, ..]) = nine_at(level, &cart("k"));
-        cluster.begin_unrecorded(a, Request::Write(lasting(add(b"mug"), seconds(2))));
+        cluster.begin_unrecorded(a, Request::Write(lasting(add(b"mug"), seconds(2)).into()));
         for _ in 0..500 {
             cluster.run_for(millis(1));
             for row in owners.map(|it| cluster.row_on_disk(it, &cart("k"))) {
@@ -79,9 +79,12 @@ fn a_first_add_takes_the_deadline_of_another_that_races_with_it() {
         let (mut cluster, [a, ..]) = nine(&cart("k"));
         let pen = Write::of(cart("k"), Edit::Cart(vec![add(b"pen")]));
         let [neighbour, _] = neighbours(&cluster, a);
-        cluster.begin_unrecorded(neighbour, Request::Write(lasting(add(b"mug"), seconds(1))));
+        cluster.begin_unrecorded(
+            neighbour,
+            Request::Write(lasting(add(b"mug"), seconds(1)).into()),
+        );
         cluster.run_for(Duration::from_micros(500 * gap));
-        cluster.begin_unrecorded(a, Request::Write(pen));
+        cluster.begin_unrecorded(a, Request::Write(pen.into()));
         cluster.run_for(seconds(2));
         assert_eq!(shown(&mut cluster, a, "k"), "", "after {gap} steps");
     }
@@ -125,7 +128,7 @@ fn writes_that_all_find_a_hot_cart_empty_are_not_saved_one_by_one() {
     let (mut cluster, [a, ..]) = nine(&cart("k"));
     let writes = cluster.count(move |item| item.from == a && item.carries_write());
     for _ in 0..200 {
-        cluster.begin_unrecorded(a, Request::Write(lasting(add(b"mug"), DAY)));
+        cluster.begin_unrecorded(a, Request::Write(lasting(add(b"mug"), DAY).into()));
     }
     cluster.run_for(seconds(2));
     assert_eq!(shown(&mut cluster, a, "k"), "200 mug");
@@ -140,7 +143,7 @@ fn a_retry_that_only_its_home_knows_of_saves_the_first_attempts_deadline() {
     cluster.hold(move |item| {
         (item.from == a && item.carries_write()) || (item.from == neighbour && item.asks_for_read())
     });
-    cluster.begin_unrecorded(a, Request::Write(write.clone()));
+    cluster.begin_unrecorded(a, Request::Write(write.clone().into()));
     cluster.run_until(seconds(1), |it| {
         it.row_on_disk(a, &cart("k")).has_line(b"mug")
     });
@@ -148,7 +151,7 @@ fn a_retry_that_only_its_home_knows_of_saves_the_first_attempts_deadline() {
     assert!(given.is_some());
     assert!(!cluster.row_on_disk(b, &cart("k")).has_line(b"mug"));
 
-    cluster.begin_unrecorded(neighbour, Request::Write(write));
+    cluster.begin_unrecorded(neighbour, Request::Write(write.into()));
     cluster.run_for(seconds(1));
     cluster.release();
     cluster.run_for(seconds(2));

@@ -72,7 +72,7 @@ fn a_write_whose_client_goes_before_its_dots_come_gives_no_deadline_and_leaves_n
             is_still_wanted: Some(StillWanted(Arc::new(move |_| client.load(Relaxed)))),
             ..Write::of(shop.key.clone(), Edit::Cart(adds))
         };
-        (shop.cluster).begin_unrecorded(shop.entries[entry], Request::Write(write));
+        (shop.cluster).begin_unrecorded(shop.entries[entry], Request::Write(write.into()));
         is_open.store(false, Relaxed);
         shop.cluster.run_for(millis(100));
         let (_, reply) = shop.cluster.take_unrecorded().unwrap();
