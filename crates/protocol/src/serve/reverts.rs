@@ -247,7 +247,7 @@ impl Turn<'_> {
                     if let Some(edit) = self.store.set_aside(
                         level,
                         key,
-                        &page.row,
+                        self.store.digest_of(key, &page.row),
                         (edit.issuer, &edit.moved),
                         values,
                     ) {

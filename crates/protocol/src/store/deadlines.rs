@@ -8,7 +8,7 @@ use bytes::Bytes;
 use cartwheel_causal::{Row, Timestamp};
 use cartwheel_ring::{Key, Layout};
 
-use super::{Store, StoreUnavailable, layout};
+use super::{Keyed, RowId, Store, StoreUnavailable, layout};
 use crate::Map;
 use crate::expiry::{falls_due, shown_expiries};
 
@@ -30,7 +30,7 @@ pub(super) struct DeadlineIndex {
     /// Whether the disk says that it needs no [conversion](super::old_deadlines).
     pub is_stamped: bool,
     /// The carts whose expiry is not yet on the disk, each with the batch that has it.
-    unsynced_expiries: Map<Key, u64>,
+    unsynced_expiries: Map<RowId, u64>,
 }
 
 impl DeadlineIndex {
@@ -59,19 +59,19 @@ impl Store {
         if shown_expiries(new).is_some_and(|expiries| !old.covers(&expiries)) {
             self.deadlines
                 .unsynced_expiries
-                .insert(self.layout.nameless(key), self.staging.filling_batch());
+                .insert(key.id_in(&self.layout), self.staging.filling_batch());
         }
     }
 
     /// Whether a read of this cart must wait for the disk. If it showed an expiry that a crash then took from this
     /// owner, a later read could show the cart again.
     #[inline]
-    pub fn has_unsynced_expiry(&self, key: &Key) -> bool {
+    pub fn has_unsynced_expiry(&self, key: impl Keyed) -> bool {
         !self.deadlines.unsynced_expiries.is_empty()
             && self
                 .deadlines
                 .unsynced_expiries
-                .contains_key(&self.nameless(key))
+                .contains_key(&self.id_of(key))
     }
 
     /// Drops the entries of a row that is being released.

@@ -38,8 +38,9 @@ use std::ops::Range;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use cartwheel_causal::{Dot, Timestamp};
-use cartwheel_ring::{Key, Layout, NodeId, Partition};
+use cartwheel_ring::{Key, KeyHash, Layout, NodeId, Partition};
 
+use super::{Keyed, RowId};
 use crate::idempotency::IdempotencyId;
 
 pub const REVERTED: &[u8] = b"!";
@@ -80,13 +81,19 @@ fn join(tag: u8, parts: &[&[u8]]) -> Bytes {
 }
 
 pub fn row(cluster: &Layout, key: &Key) -> Bytes {
-    join(
-        ROWS,
-        &[
-            &cluster.partition_of(key).0.to_be_bytes(),
-            &cluster.hash_of(key),
-        ],
-    )
+    Bytes::copy_from_slice(&row_entry(key.id_in(cluster)))
+}
+
+pub fn row_entry(RowId { partition, hash }: RowId) -> [u8; 15] {
+    let mut entry = [ROWS; 15];
+    entry[1..3].copy_from_slice(&partition.0.to_be_bytes());
+    entry[3..].copy_from_slice(&hash);
+    entry
+}
+
+/// As [`Layout::position_of`].
+pub fn position_in(hash: &KeyHash) -> u32 {
+    u32::from_be_bytes(*hash.first_chunk().expect("it has 12 bytes"))
 }
 
 pub fn actor(number: u64) -> Bytes {

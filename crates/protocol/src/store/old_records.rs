@@ -149,7 +149,7 @@ impl Store {
         let receipts = Receipts::new(records, Dots::default());
         self.file_receipts(key, &receipts)?;
         let row = Row::clone(&row).with_receipts(row.receipts().or(&receipts.dots()));
-        let (id, digest) = self.replace(key, &before, &row, row.encode().into());
+        let (id, digest) = self.replace(key, row)?;
         self.changes.note(id, digest, self.staging.filling_batch());
         Ok(())
     }

@@ -14,7 +14,7 @@ use cartwheel_causal::{Dot, Dots, Row, Span};
 use cartwheel_ring::{Key, Partition};
 use smallvec::SmallVec;
 
-use super::{Store, StoreUnavailable, layout, read_all};
+use super::{Keyed, Store, StoreUnavailable, layout, read_all};
 use crate::Time;
 use crate::idempotency::{self, IdempotencyId, MAX_IN_CONTEXT, Receipt, Receipts};
 use crate::timing::retries::{AGEING_STEP, RECORD_LIFE, SLOW_AGEING_STEP};
@@ -61,7 +61,7 @@ impl Store {
     }
 
     /// The dots of those that a peer need not send with a key's row.
-    pub fn receipt_dots(&mut self, key: &Key) -> Result<Dots, StoreUnavailable> {
+    pub fn receipt_dots(&mut self, key: impl Keyed) -> Result<Dots, StoreUnavailable> {
         Ok(match self.has_receipts {
             true => self.row(key)?.receipts().clone(),
             false => Dots::default(),

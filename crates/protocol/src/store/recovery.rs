@@ -115,8 +115,8 @@ impl Store {
         self.rows_scanned += old.rows_scanned;
         self.cold_reads = old.cold_reads;
         self.recoveries = old.recoveries;
-        self.cache.hits += old.cache.hits;
-        self.cache.misses += old.cache.misses;
+        self.keys.hits += old.keys.hits;
+        self.keys.misses += old.keys.misses;
         stored
     }
 
@@ -357,12 +357,11 @@ impl Store {
                 if self.unsynced_bytes() >= MAX_AUDIT_BYTES {
                     return Ok(());
                 }
-                let before = self.encoded_row(&key)?;
-                let row = self.decode(&key, &before)?;
+                let row = self.row(&key)?;
                 let sound = self.sound_receipts(&key, row.receipts())?;
                 if sound != *row.receipts() {
                     let kept = Row::clone(&row).with_receipts(sound);
-                    self.replace(&key, &before, &kept, kept.encode().into());
+                    self.replace(&key, kept)?;
                 }
             }
         }
@@ -370,14 +369,13 @@ impl Store {
     }
 
     fn forget_missing_versions(&mut self, key: &Key) -> Result<bool, StoreUnavailable> {
-        let before = self.encoded_row(key)?;
-        let row = self.decode(key, &before)?;
+        let row = self.row(key)?;
         let kept = with_values(&row, &self.layout, key, |from, until, visit| {
             self.staging.scan(from, until, visit)
         })?;
         let is_changed = !kept.covers(&row);
         if is_changed {
-            self.replace(key, &before, &kept, kept.encode().into());
+            self.replace(key, kept)?;
         }
         Ok(is_changed)
     }

@@ -11,7 +11,7 @@ use cartwheel_expiry::timeline::Timeline;
 use cartwheel_ring::{Key, Members, Space};
 
 use super::layout::{self, StoredRow};
-use super::{old_deadlines, old_records, tidied};
+use super::{merging::tidied, old_deadlines, old_records};
 use crate::expiry::conversion;
 use crate::idempotency::{self, Receipt};
 use crate::membership::decode_record;

@@ -97,7 +97,7 @@ impl Store {
     pub(super) fn set_aside_stranded(
         &mut self,
         level: Level,
-        (encoded, stored): (&[u8], &Row),
+        (digest, stored): (Digest, &Row),
         (parcel, incoming): (&Parcel, &Row),
     ) -> Result<Vec<SetAside>, StoreUnavailable> {
         let mut found = Vec::new();
@@ -105,7 +105,7 @@ impl Store {
             let key = self.with_name(&parcel.key)?;
             let values = self.stored_values(&key, &edit.versions)?;
             let (edit, was_stored) = (
-                self.set_aside(level, &key, encoded, (edit.issuer, &edit.moved), values),
+                self.set_aside(level, &key, digest, (edit.issuer, &edit.moved), values),
                 true,
             );
             found.extend(edit.map(|edit| SetAside { edit, was_stored }));
@@ -115,7 +115,7 @@ impl Store {
             let edit = self.set_aside(
                 level,
                 &parcel.key,
-                &parcel.row,
+                self.digest_of(&parcel.key, &parcel.row),
                 (edit.issuer, &edit.moved),
                 values,
             );
@@ -124,12 +124,12 @@ impl Store {
         Ok(found)
     }
 
-    /// Keeps an edit of the encoded `copy`, unless it lacks a value.
+    /// Keeps an edit of the copy with that digest, unless it lacks a value.
     pub fn set_aside(
         &mut self,
         level: Level,
         key: &Key,
-        copy: &[u8],
+        found_in: Digest,
         (issuer, moved): (Actor, &Row),
         mut values: Vec<(Dot, Bytes)>,
     ) -> Option<Digest> {
@@ -139,7 +139,7 @@ impl Store {
             ..Parcel::bare(key.clone(), moved.encode().into())
         };
         parcel.open()?;
-        let [id, found_in] = [&parcel.row, copy].map(|it| Digest::of_row(&self.layout, key, it));
+        let id = Digest::of_row(&self.layout, key, &parcel.row);
         let (stranded, issuer) = (&mut self.stranded, issuer.lane(0));
         if stranded.edits.contains_key(&id) {
             return Some(id);

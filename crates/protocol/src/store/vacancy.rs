@@ -5,9 +5,9 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use cartwheel_ring::{Key, KeyHash, Partition};
+use cartwheel_ring::{KeyHash, Partition};
 
-use super::{HashRange, Store, StoreUnavailable};
+use super::{HashRange, RowId, Store, StoreUnavailable, layout};
 
 /// With more rows than this in it, a stretch is not worth the scan.
 const MAX_OCCUPIED: usize = 256;
@@ -45,15 +45,14 @@ impl Store {
         self.vacancy = None;
     }
 
-    /// Whether the key is known to have no row, and no entry in the cache that says so.
+    /// Whether the key is known to have no row, and no slot that says so.
     #[inline]
-    pub(super) fn is_vacant(&self, key: &Key) -> bool {
+    pub(super) fn is_vacant(&self, id: RowId) -> bool {
         self.vacancy.as_ref().is_some_and(|it| {
-            let key = &self.nameless(key);
-            it.partition == self.layout.partition_of(key)
-                && it.stretch.contains(self.layout.position_of(key))
-                && !it.occupied.contains(&self.layout.hash_of(key))
-                && self.cache.peek(key).is_none()
+            it.partition == id.partition
+                && it.stretch.contains(layout::position_in(&id.hash))
+                && !it.occupied.contains(&id.hash)
+                && self.keys.peek(id).is_none()
         })
     }
 }
@@ -61,7 +60,7 @@ impl Store {
 #[cfg(test)]
 mod tests {
     use cartwheel_causal::{Lane, Row, Span};
-    use cartwheel_ring::Space;
+    use cartwheel_ring::{Key, Space};
 
     use super::*;
     use crate::store::Parcel;
@@ -86,12 +85,12 @@ mod tests {
         add(&mut store, "synced", "mug", 0);
         disk.sync(&mut store, 0);
         add(&mut store, "unsynced", "mug", 0);
-        store.cache.clear();
+        store.keys.clear();
         assert!(store.row(&key("read")).unwrap().is_empty());
 
         store.find_vacancy(Partition(0), HashRange::ALL).unwrap();
         add(&mut store, "twice", "mug", 0);
-        assert!(store.cache.peek(&store.nameless(&key("twice"))).is_none());
+        assert!(store.keys.peek(store.id_of(&key("twice"))).is_none());
         add(&mut store, "read", "mug", 0);
         for name in ["synced", "unsynced", "read", "twice"] {
             add(&mut store, name, "pen", 1);

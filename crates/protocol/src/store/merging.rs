@@ -1,0 +1,174 @@
+//! Merging a delta, or another copy, into a stored row.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cartwheel_causal::{Dot, Row};
+use cartwheel_expiry::Epitaph;
+use cartwheel_ring::{Key, Space};
+
+use super::{Digest, Parcel, SetAside, Store, StoreUnavailable, layout, values_among};
+use crate::expiry::is_involved;
+
+/// A copy, after a merge.
+pub(crate) struct Merged {
+    pub row: Arc<Row>,
+    pub changed: bool,
+    /// The two rows had different writes under the same dots, and those now have others.
+    pub had_collision: bool,
+    pub set_aside: Vec<SetAside>,
+}
+
+impl Store {
+    /// `incoming` is the parcel's row, as [`Parcel::open`] gave it. Its receipts must have been [filed](Self::file_receipts).
+    pub fn merge(&mut self, parcel: &Parcel, incoming: &Row) -> Result<Merged, StoreUnavailable> {
+        self.merge_at(crate::Level::NEWEST, parcel, incoming)
+    }
+
+    /// The same, storing an object only in a form of that level.
+    pub fn merge_at(
+        &mut self,
+        level: crate::Level,
+        parcel: &Parcel,
+        incoming: &Row,
+    ) -> Result<Merged, StoreUnavailable> {
+        let (key, id) = (&parcel.key, self.id_of(&parcel.key));
+        let is_vacant = self.is_vacant(id);
+        let (before, old): (Digest, _) = if is_vacant {
+            Default::default()
+        } else {
+            let slot = self.slot(id)?;
+            (slot.digest(), slot.row().clone())
+        };
+        let page = (key.space() == Space::Object).then(|| incoming.as_page_for(&old));
+        let incoming = page.as_ref().unwrap_or(incoming);
+        let (mut row, mut had_collision) = old.merge_keeping_both(incoming);
+        let mut moved = Vec::new();
+        if key.space() == Space::Object {
+            let rehashed = self.with_hashes_of_rivals(parcel, &old, incoming, had_collision)?;
+            if let Some((old, incoming)) = &rehashed {
+                (row, had_collision) = old.merge_keeping_both(incoming);
+                moved = self.moved_values(parcel, old, incoming)?;
+            }
+            row = row.bounding_hashes();
+            if level < crate::Level::V13 {
+                row = row.without_sums();
+            }
+        } else {
+            row = row.ending_reprieves().unwrap_or(row);
+        }
+        let mut row = tidied(row);
+        if self.feed.level >= Some(crate::Level::V13)
+            && let Some(epitaph) = Epitaph::of_an_old_sweep(&old).filter(|_| row != *old)
+        {
+            row = row.merge(&epitaph.saving());
+        }
+        if let Some(epitaph) = Epitaph::owed_by(&row) {
+            row = row.merge(&epitaph.saving());
+        }
+        if !(old.receipts().is_empty() && incoming.receipts().is_empty()) {
+            row = row.with_receipts(old.receipts().or(&parcel.receipts.dots()));
+            self.has_receipts = true;
+        }
+        let row = Arc::new(row);
+        if row == old {
+            return Ok(Merged {
+                row,
+                changed: false,
+                had_collision,
+                set_aside: Vec::new(),
+            });
+        }
+        // Repair may bring news of deaths without the name, which this copy must keep for what is still live.
+        let named = (!key.has_name()).then(|| self.with_name(key)).transpose()?;
+        let key = named.as_ref().unwrap_or(key);
+        let set_aside = match old.may_strand(incoming) {
+            true => self.set_aside_stranded(level, (before, &old), (parcel, incoming))?,
+            false => Vec::new(),
+        };
+        if is_involved(&old) || is_involved(&row) || old.has_claims() || row.has_claims() {
+            self.index_merge(key, &old, &row);
+        }
+        if key.space() == Space::Object {
+            self.replace_values(key, parcel.values.iter().chain(&moved), &old, &row);
+        }
+        let digest = self.put_row((key, id), before, row.clone(), !is_vacant);
+        self.changes.note(id, digest, self.staging.filling_batch());
+        self.causes.note_change(id);
+        if self.feed.wants(is_vacant) {
+            self.list_change(key, &old, &row);
+        }
+        Ok(Merged {
+            row,
+            changed: true,
+            had_collision,
+            set_aside,
+        })
+    }
+
+    /// The values of the versions on either side that a collision moves, each with its new dot.
+    fn moved_values(
+        &mut self,
+        parcel: &Parcel,
+        old: &Row,
+        incoming: &Row,
+    ) -> Result<Vec<(Dot, Bytes)>, StoreUnavailable> {
+        let mut moved = self.stored_values(&parcel.key, &old.versions_moved_by(incoming))?;
+        moved.extend(values_among(
+            &parcel.values,
+            &incoming.versions_moved_by(old),
+        ));
+        Ok(moved)
+    }
+
+    /// The values of stored versions that move, each with its new dot.
+    pub(super) fn stored_values(
+        &mut self,
+        key: &Key,
+        moves: &[(Dot, Dot)],
+    ) -> Result<Vec<(Dot, Bytes)>, StoreUnavailable> {
+        let (key, mut values) = (self.nameless(key), Vec::new());
+        for &(from, to) in moves {
+            let value = self.staging.get(&layout::value(&self.layout, &key, from))?;
+            let value = value.ok_or_else(|| self.staging.damaged("a live version has no value"))?;
+            values.push((to, value));
+        }
+        Ok(values)
+    }
+
+    /// An object's values lie beside its row, one entry each, so a put costs the same however many
+    /// siblings there are.
+    pub(super) fn replace_values<'a>(
+        &mut self,
+        key: &Key,
+        values: impl IntoIterator<Item = &'a (Dot, Bytes)>,
+        old: &Row,
+        new: &Row,
+    ) {
+        let key = &self.nameless(key);
+        for dot in old
+            .live_beyond(new)
+            .into_iter()
+            .flat_map(|span| span.dots())
+        {
+            self.staging
+                .set(layout::value(&self.layout, key, dot), None);
+        }
+        let born = new.live_beyond(old);
+        for (dot, value) in values {
+            let at = born.partition_point(|span| span.bound() <= *dot);
+            if born.get(at).is_some_and(|span| span.first() <= *dot) {
+                self.staging
+                    .set(layout::value(&self.layout, key, *dot), Some(value.clone()));
+            }
+        }
+    }
+}
+
+/// A merged row, as it is stored.
+pub(super) fn tidied(row: Row) -> Row {
+    (row.ending_reprieves().unwrap_or(row))
+        .burying_idle_lowerings()
+        .burying_traces()
+        .thinning_stamps()
+}
