@@ -5,6 +5,7 @@
 //! [`Batch`], and is told later that the batch is durable. Everything slow is therefore an event, which
 //! the simulator can delay, lose or fail as it pleases.
 
+mod chore;
 mod read;
 mod whole;
 
@@ -12,6 +13,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 
+pub use self::chore::{Chore, Fill, Work};
 pub use self::read::{Entries, FinishedRead, Read, Target, Urgency};
 
 /// The read side of a disk. It shows every batch that was reported durable, and may or may not show
@@ -28,6 +30,22 @@ pub trait Disk: Send {
 
     /// Visits the entries in `from..until` in key order, until `visit` breaks.
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), DiskError>;
+
+    /// The same, for a long range that will not be read again. It is no snapshot, but shows each entry as it was at some time since the call.
+    fn scan_in_bulk(
+        &self,
+        from: &[u8],
+        until: &[u8],
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), DiskError> {
+        self.scan(from, until, visit)
+    }
+
+    /// Adds many entries durably, all together, and with no [`Batch`]. It hides no change of any batch, whenever that is written.
+    /// Only a [`Chore`] may call it.
+    fn fill(&self, _fill: &Fill) -> Result<(), DiskError> {
+        Ok(())
+    }
 
     /// Whether this disk was pieced together from a damaged one. Any entry may then be missing, or
     /// older than its neighbours, though each is one that was really written.

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 
-use crate::{Disk, DiskError};
+use crate::{Chore, Disk, DiskError};
 
 /// A read that the node's driver makes on its behalf, on a thread that may wait for the device.
 #[derive(Debug, Clone)]
@@ -15,6 +15,7 @@ pub struct Read {
     pub target: Target,
     /// A range is read until this many bytes of keys and values have been found.
     pub enough_bytes: usize,
+    pub chore: Option<Chore>,
 }
 
 /// Who is waiting for a read. The driver must not make either kind of read queue behind the other.
@@ -51,6 +52,7 @@ impl Read {
     /// Makes the read. This may wait for the device.
     pub fn perform(&self, disk: &dyn Disk) -> FinishedRead {
         let outcome = match &self.target {
+            _ if let Some(chore) = &self.chore => (chore.work)(disk).map(|()| Entries::default()),
             Target::Entry(key) => disk.get(key).map(|value| Entries {
                 found: value
                     .map(|value| (key.clone(), value))

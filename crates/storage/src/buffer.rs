@@ -286,19 +286,26 @@ impl Buffer {
         Ok(ours.try_for_each(|(key, value)| show(key, value)))
     }
 
+    /// As [`Self::changes`], for the keys in a range.
+    pub fn changes_in<'a>(&'a self, range: Range<&'a [u8]>) -> impl Iterator<Item = Change<'a>> {
+        self.changes_of(self.order.range(range, &self.bytes))
+    }
+
     /// The fewest changes with the same effect: the deleted ranges, then each key in order.
     pub fn changes(&self) -> impl Iterator<Item = Change<'_>> {
+        self.changes_of(self.order.all(&self.bytes))
+    }
+
+    fn changes_of(&self, keys: impl Iterator<Item = Span>) -> impl Iterator<Item = Change<'_>> {
         let ranges = self.deleted_ranges.iter();
         let ranges = ranges.map(|range| Change::DeleteRange {
             from: &range.start,
             until: &range.end,
         });
-        ranges.chain(self.with_values(self.order.all(&self.bytes)).map(
-            |(key, value)| match value {
-                Some(value) => Change::Put { key, value },
-                None => Change::Delete { key },
-            },
-        ))
+        ranges.chain(self.with_values(keys).map(|(key, value)| match value {
+            Some(value) => Change::Put { key, value },
+            None => Change::Delete { key },
+        }))
     }
 }
 

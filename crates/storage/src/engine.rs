@@ -12,8 +12,8 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cartwheel_disk::{Batch, Disk, DiskError, TryError, Visitor};
-use parking_lot::{Mutex, RwLock};
+use cartwheel_disk::{Batch, Disk, DiskError, Fill, TryError, Visitor};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use crate::buffer::{Buffer, Change, Scanned};
 use crate::directory::{FORMATS, Formats};
@@ -85,6 +85,8 @@ pub struct Engine {
     layers: Arc<Layers>,
     writer: Mutex<Writer>,
     salvaged: AtomicBool,
+    /// A [fill](Disk::fill) is holding flushes up.
+    is_filling: AtomicBool,
     write_buffer_bytes: usize,
     log_bytes: AtomicUsize,
     _index_loader: IndexLoader,
@@ -164,6 +166,7 @@ impl Engine {
         }
 
         let tables = Tables::open(folder, options)?;
+        crate::fill::delete_drafts(folder)?;
         // The last record may never have been synced. Flushing first makes it safe to show.
         if let Some(last) = records.last() {
             let mut buffer = Buffer::default();
@@ -195,6 +198,7 @@ impl Engine {
             log_bytes: writer.log.bytes().into(),
             writer: Mutex::new(writer),
             salvaged: mark.salvaged.into(),
+            is_filling: false.into(),
             write_buffer_bytes: options.write_buffer_bytes,
         })
     }
@@ -250,9 +254,13 @@ impl Engine {
 
     fn is_due_a_flush(&self, writer: &Writer) -> bool {
         let log_bytes = writer.log.bytes_since_switch();
-        self.layers.buffers.read().filling.bytes() >= self.write_buffer_bytes
-            || log_bytes >= 2 * self.write_buffer_bytes
+        // A commit would have to wait for the fill.
+        let is_filling = self.is_filling.load(Relaxed);
+        let most = self.write_buffer_bytes + usize::from(is_filling) * self.write_buffer_bytes / 4;
+        self.layers.buffers.read().filling.bytes() >= most
+            || log_bytes >= 2 * most
             || log_bytes >= QUIET_FLUSH_LOG_BYTES
+                && !is_filling
                 && writer.filling_since.elapsed() >= QUIET_FLUSH_AGE
     }
 
@@ -322,16 +330,8 @@ impl Engine {
     pub fn copy_to(&self, folder: &Path, noted: impl FnOnce()) -> Result<(), DiskError> {
         let mut writer = self.writer.lock();
         self.start_flush(&mut writer, OldLog::Keep)?;
-        // The flush counts as under way until the tables are copied, so that no later one gets into them.
-        let copied = Flush::default();
-        let flush = mem::replace(&mut writer.latest_flush, copied.clone());
-        drop(writer);
-        noted();
-        let flushed = flush.wait().clone();
-        let outcome = (flushed.clone()).and_then(|_| self.layers.tables.copy_to(folder));
-        _ = copied.set(flushed.clone());
-        outcome?;
-        Log::create(folder, flushed?).map_err(failed)
+        let flushed = between_flushes(writer, noted, || self.layers.tables.copy_to(folder))?;
+        Log::create(folder, flushed).map_err(failed)
     }
 
     pub fn close(self) -> Unflushed {
@@ -381,6 +381,23 @@ impl Engine {
             ..of_tables
         }
     }
+}
+
+/// Does `work` on the tables once the latest flush has ended. That counts as under way meanwhile, so that no other begins.
+/// Commits go on from when `noted` is called. Gives the last that the tables have.
+fn between_flushes(
+    mut writer: MutexGuard<Writer>,
+    noted: impl FnOnce(),
+    work: impl FnOnce() -> Result<(), DiskError>,
+) -> Result<u64, DiskError> {
+    let done = Flush::default();
+    let flush = mem::replace(&mut writer.latest_flush, done.clone());
+    drop(writer);
+    noted();
+    let flushed = flush.wait().clone();
+    let outcome = flushed.clone().and_then(|_| work());
+    _ = done.set(flushed.clone());
+    outcome.and(flushed)
 }
 
 impl Layers {
@@ -445,6 +462,39 @@ impl Disk for Engine {
             until,
             visit,
         )
+    }
+
+    /// It copies what the buffers have of the range, and so holds no commit back.
+    fn scan_in_bulk(
+        &self,
+        from: &[u8],
+        until: &[u8],
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), DiskError> {
+        if from >= until {
+            return Ok(());
+        }
+        let (buffers, mut recent) = (self.layers.buffers.read_recursive(), Buffer::default());
+        for buffer in [&*buffers.flushing, &buffers.filling] {
+            (buffer.changes_in(from..until)).for_each(|change| recent.apply(change));
+        }
+        drop(buffers);
+        let older = |from: &[u8], until: &[u8], visit: &mut Visitor<'_>| {
+            self.tables().scan_in_bulk(from, until, visit)
+        };
+        recent.scan_over(older, from, until, visit).map(drop)
+    }
+
+    /// The new tables lie under the buffers, and have no key that the older ones have.
+    fn fill(&self, fill: &Fill) -> Result<(), DiskError> {
+        if !(fill.is_wanted)() {
+            return Ok(());
+        }
+        self.tables().wait_for_compaction()?;
+        let noted = || self.is_filling.store(true, Relaxed);
+        let outcome = between_flushes(self.writer.lock(), noted, || self.tables().fill(fill));
+        self.is_filling.store(false, Relaxed);
+        outcome.map(drop)
     }
 
     fn is_salvaged(&self) -> bool {

@@ -17,6 +17,7 @@ mod cut;
 mod directory;
 mod engine;
 mod files;
+mod fill;
 mod inventory;
 mod key_order;
 mod log;

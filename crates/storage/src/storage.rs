@@ -4,10 +4,13 @@ use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cartwheel_disk::{Batch, Disk, DiskError, Edit, FinishedRead, Read, Target, TryError, Visitor};
+use cartwheel_disk::{
+    Batch, Disk, DiskError, Edit, Fill, FinishedRead, Read, Target, TryError, Visitor,
+};
 use parking_lot::{Mutex, RwLock};
 
 use crate::cut::Cut;
@@ -19,7 +22,7 @@ use crate::reserve::Reserve;
 use crate::salvage;
 use crate::scrub::{Scrub, Scrubbed};
 use crate::sectors::BadSectors;
-use crate::tables::Mark;
+use crate::tables::{Mark, give_way};
 
 /// A node's disk. Clones share it, and the last to be dropped closes it and frees the directory.
 ///
@@ -119,6 +122,16 @@ impl Storage {
 
     /// Makes a read that the node could not. This may wait for the device.
     pub fn read(&self, read: &Read) -> FinishedRead {
+        if read.chore.as_ref().is_some_and(|it| it.is_long) {
+            // A thread cannot take its niceness back.
+            let perform = || {
+                give_way();
+                read.perform(self)
+            };
+            let builder = thread::Builder::new().name("chore".into());
+            let outcome = thread::scope(|it| Some(builder.spawn_scoped(it, perform).ok()?.join()));
+            return outcome.map_or_else(|| read.perform(self), |it| it.expect("no chore panics"));
+        }
         if let Target::Range { from, until } = &read.target {
             // An error sticks, so the read itself meets it too.
             _ = self.read_ahead(from, until, read.enough_bytes);
@@ -142,7 +155,8 @@ impl Storage {
     /// Makes sorted entries a table, past the log and the buffer, so that a benchmark can fill a large
     /// disk in minutes. Such a table does not say how old it is, so a key must be new or keep its value.
     pub fn import(&self, entries: &[(Bytes, Bytes)]) -> Result<(), DiskError> {
-        self.guarded(|open| open.engine.tables().import(entries))
+        let entries = Vec::from_iter(entries.iter().map(|(key, value)| (&key[..], &value[..])));
+        self.guarded(|open| open.engine.tables().import(&[&entries]))
     }
 
     /// Closes the disk and opens it again, for every clone, salvaging it if it is damaged.
@@ -371,6 +385,19 @@ impl Disk for Storage {
 
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), DiskError> {
         self.guarded(|open| open.engine.scan(from, until, visit))
+    }
+
+    fn scan_in_bulk(
+        &self,
+        from: &[u8],
+        until: &[u8],
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), DiskError> {
+        self.guarded(|open| open.engine.scan_in_bulk(from, until, visit))
+    }
+
+    fn fill(&self, fill: &Fill) -> Result<(), DiskError> {
+        self.guarded(|open| open.engine.fill(fill))
     }
 
     fn is_salvaged(&self) -> bool {

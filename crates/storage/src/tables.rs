@@ -74,7 +74,7 @@ impl Mark {
 }
 
 pub struct Tables {
-    db: DB,
+    pub(crate) db: DB,
     cache: Cache,
     options: Options,
     waiting: ReadOptions,
@@ -189,6 +189,11 @@ impl Tables {
             .map_err(classify)
     }
 
+    pub fn scan_in_bulk(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Scanned {
+        self.scan_with(in_bulk(), from, until, visit)
+            .map_err(classify)
+    }
+
     pub fn try_scan(
         &self,
         from: &[u8],
@@ -278,29 +283,29 @@ impl Tables {
         self.mark().map_or(0, |mark| mark.last_commit)
     }
 
-    /// Adds a finished table, at the oldest level where it overlaps nothing.
-    pub fn import(&self, entries: &[(Bytes, Bytes)]) -> Result<(), DiskError> {
-        let (tuning, path) = (
-            tuning(&self.options, &self.cache)?,
-            self.db
-                .path()
-                .join(format!("{}.import", rand::random::<u64>())),
-        );
-        let (mut table, mut by_moving) = (
-            SstFileWriter::create(&tuning),
-            IngestExternalFileOptions::default(),
-        );
-        by_moving.set_move_files(true);
+    pub fn folder(&self) -> &Path {
+        self.db.path()
+    }
+
+    /// Writes sorted entries as a table, for [`Self::ingest`].
+    pub fn write_table(&self, path: &Path, entries: &[(&[u8], &[u8])]) -> Result<(), DiskError> {
+        let tuning = tuning(&self.options, &self.cache)?;
+        let mut table = SstFileWriter::create(&tuning);
         table
-            .open(&path)
-            .and_then(|()| {
-                entries
-                    .iter()
-                    .try_for_each(|(key, value)| table.put(key, value))
-            })
+            .open(path)
+            .and_then(|()| (entries.iter()).try_for_each(|(key, value)| table.put(key, value)))
             .and_then(|()| table.finish())
-            .and_then(|()| self.db.ingest_external_file_opts(&by_moving, vec![&path]))
-            .map_err(classify)?;
+            .map_err(classify)
+    }
+
+    pub fn ingest(&self, paths: &[PathBuf]) -> Result<(), DiskError> {
+        let mut by_moving = IngestExternalFileOptions::default();
+        by_moving.set_move_files(true);
+        (self
+            .db
+            .ingest_external_file_opts(&by_moving, paths.to_vec()))
+        .map_err(classify)?;
+        self.size_cache();
         self.take_inventory()
     }
 
@@ -456,6 +461,13 @@ fn background_threads() -> Result<Env, DiskError> {
     Ok(env)
 }
 
+/// Pushes no client's block out of the cache.
+pub fn in_bulk() -> ReadOptions {
+    let mut options = ReadOptions::default();
+    options.fill_cache(false);
+    options
+}
+
 /// Neither opens a table nor reads a block, not even from the page cache, which cannot be asked without risk.
 fn never_waiting() -> ReadOptions {
     let mut options = ReadOptions::default();
@@ -481,7 +493,7 @@ fn classify_opening(folder: &Path, error: rocksdb::Error) -> DiskError {
 }
 
 /// Its C interface gives only text. The words for the system's own error are asked of the same C library that it asks.
-fn classify(error: rocksdb::Error) -> DiskError {
+pub fn classify(error: rocksdb::Error) -> DiskError {
     let says = |words: &str| error.as_ref().contains(words);
     let is = |errno: Errno| errno.to_string().split(" (").next().is_some_and(says);
     // RocksDB reports some of these as corruption.

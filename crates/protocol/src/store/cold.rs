@@ -234,6 +234,7 @@ impl ColdReads {
                         urgency,
                         target,
                         enough_bytes: read.enough_bytes,
+                        chore: None,
                     });
                 }
             }

@@ -5,6 +5,7 @@ mod crash;
 mod damage;
 mod directory;
 mod erasure;
+mod fill;
 mod fixture;
 mod full;
 mod memory;
