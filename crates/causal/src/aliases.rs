@@ -24,6 +24,7 @@ use smallvec::SmallVec;
 use crate::dots::Dots;
 use crate::encoding::{Malformed, put, take};
 use crate::labels::Labels;
+use crate::rare::MostlyEmpty;
 use crate::row::{DEAD, Run, Stage, State};
 use crate::{Lane, Row, Span};
 
@@ -33,6 +34,13 @@ type Alias = SmallVec<[Span; 2]>;
 /// A row's aliases, in order. No two have a span in common.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Aliases(Vec<Alias>);
+
+impl MostlyEmpty for Aliases {
+    fn empty() -> &'static Self {
+        static EMPTY: Aliases = Aliases(Vec::new());
+        &EMPTY
+    }
+}
 
 impl Aliases {
     pub fn is_empty(&self) -> bool {
@@ -206,7 +214,7 @@ impl Row {
                 .collect::<Alias>()
         };
         Self {
-            aliases: Aliases::joining(first.iter().enumerate().map(alias)),
+            aliases: Aliases::joining(first.iter().enumerate().map(alias)).into(),
             ..Self::default()
         }
     }
@@ -270,12 +278,12 @@ impl Row {
 
     /// Ends the twins of every dot that has ended, in the same way, and drops the aliases whose dots have all ended.
     pub(crate) fn bury_aliases(mut self) -> Self {
-        let mut aliases = std::mem::take(&mut self.aliases);
+        let mut aliases = self.aliases.take();
         let touched = aliases.iter().filter(|alias| self.end_of(alias).is_some());
         let slices = touched.flat_map(|alias| self.slices_of(alias));
         let mut endings = Vec::from_iter(slices.flat_map(|slice| self.endings_of(slice)));
         while !endings.is_empty() {
-            self = self.merge(&Self::merge_all(&mut endings));
+            self.merge_in(&Self::merge_all(&mut endings));
             // One pass is enough, unless some aliased spans overlap, as only dots that were issued twice can.
             // Following those dot by dot could take a pass for each dot, so such an alias ends whole.
             let tangled = aliases
@@ -286,7 +294,8 @@ impl Row {
                 .collect();
         }
         aliases.0.retain(|alias| !self.has_wholly_ended(alias));
-        Self { aliases, ..self }
+        self.aliases = aliases.into();
+        self
     }
 
     pub(crate) fn has_unburied_aliases(&self) -> bool {

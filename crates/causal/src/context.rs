@@ -196,6 +196,11 @@ impl Context {
         self.row.encode()
     }
 
+    /// Appends what [`Self::encode`] gives.
+    pub fn encode_into(&self, out: &mut Vec<u8>) {
+        self.row.encode_into(out);
+    }
+
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         Row::decode(bytes).map(|row| Self {
             row,
@@ -208,7 +213,7 @@ impl Context {
         let dead = self.row.runs.iter().filter(|run| run.state == DEAD);
         let own = Burials::new(fields.clone(), || dead.map(|run| run.span).collect());
         Row {
-            burials: own.merge(&self.row.burials.only_in(fields)),
+            burials: own.merge(&self.row.burials.only_in(fields)).into(),
             ..Row::default()
         }
     }
@@ -249,9 +254,9 @@ impl Context {
             })
         });
         let burials = if clears {
-            self.row.burials.clone()
+            (*self.row.burials).clone()
         } else {
-            self.burying(replaced).burials
+            self.burying(replaced).burials.take()
         };
         Row::tidy(Labels::of_sorted(labels.iter().copied()), runs.collect()).with_burials(burials)
     }

@@ -87,6 +87,9 @@ impl Label<'_> {
 impl Row {
     /// This row with the details dead whose reprieves are over, if it has any.
     pub fn ending_reprieves(&self) -> Option<Self> {
+        if !self.labels.may_have_standbys_or_reprieves() {
+            return None;
+        }
         self.labels.iter().find_map(Label::split_off_reprieve)?;
         let dead = self.with_twins(&self.dots_from(Stage::Dead));
         let is_over =

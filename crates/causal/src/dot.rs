@@ -50,10 +50,25 @@ impl Lane {
 }
 
 /// One object version, one assignment to a field, or one unit of quantity. Unique within its key.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Dot {
     pub lane: Lane,
     pub counter: u64,
+}
+
+/// By lane and counter. As one number, that takes no branch.
+impl Ord for Dot {
+    #[inline]
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        self.as_number().cmp(&other.as_number())
+    }
+}
+
+impl PartialOrd for Dot {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl Dot {
@@ -73,7 +88,12 @@ impl Dot {
 
     /// Bytes that sort as dots do.
     pub fn to_bytes(self) -> [u8; 16] {
-        (u128::from(self.lane.0) << 64 | u128::from(self.counter)).to_be_bytes()
+        self.as_number().to_be_bytes()
+    }
+
+    #[inline]
+    fn as_number(self) -> u128 {
+        u128::from(self.lane.0) << 64 | u128::from(self.counter)
     }
 
     pub fn from_bytes(bytes: [u8; 16]) -> Self {

@@ -14,7 +14,7 @@
 
 use crate::dots::Dots;
 use crate::labels::Kind;
-use crate::row::{DEAD, Run};
+use crate::row::{DEAD, Run, State};
 use crate::{Context, Lane, Plan, Row, Span};
 
 /// No actor has this bit.
@@ -57,12 +57,17 @@ impl Row {
         if !self.labels.has(Kind::Superseded) {
             return Self::default();
         }
+        let is_an_item = |it: &State| {
+            self.labels
+                .get(*it)
+                .is_some_and(|it| crate::is_item(it.field))
+        };
+        let gone = Vec::from_iter(self.labels.lone_superseded().filter(is_an_item));
+        if gone.is_empty() {
+            return Self::default();
+        }
         self.rewrite(|run| {
-            let label = self.labels.get(run.state)?;
-            (label.kind == Kind::Superseded
-                && crate::is_item(label.field)
-                && self.labels.states_of(label.field).len() == 1)
-                .then_some(Run { state: DEAD, ..run })
+            (gone.binary_search(&run.state).is_ok()).then_some(Run { state: DEAD, ..run })
         })
     }
 

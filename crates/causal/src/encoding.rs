@@ -23,6 +23,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::aliases::Aliases;
 use crate::burials::Burials;
 use crate::labels::{Kind, Labels};
+use crate::rare::Rare;
 use crate::receipts::{self, take_receipts};
 use crate::row::{DEAD, Run, State};
 use crate::{Lane, Row, Span};
@@ -48,17 +49,24 @@ pub struct Malformed;
 
 impl Row {
     pub fn encode(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        self.encode_into(&mut out);
+        out
+    }
+
+    /// Appends what [`Self::encode`] gives.
+    pub fn encode_into(&self, out: &mut Vec<u8>) {
         if self.is_empty() {
-            return Vec::new();
+            return;
         }
         crate::Census::count(|it| it.encodes += 1);
         let packed = self.labels.has(Kind::Tickets).then(|| self.packed());
         let Self { labels, runs, .. } = packed.as_ref().unwrap_or(self);
         let has_stamps = !self.stamps.is_empty();
         let room = labels.encoded().len() + self.stamps.room();
-        let mut out = Vec::with_capacity(room + 4 * runs.len() + 32);
+        out.reserve(room + 4 * runs.len() + 64);
         put(
-            &mut out,
+            out,
             (labels.len() as u64) << 1 | u64::from(self.has_notes() || has_stamps),
         );
         match self.has_the_short_label() {
@@ -68,17 +76,17 @@ impl Row {
         if has_stamps {
             out.extend(BEFORE_STAMPS);
             let start = out.len();
-            self.encode_stamps(&mut out);
+            self.encode_stamps(out);
             let length = out.len() - start;
-            put(&mut out, (length as u64) << 1 | u64::from(self.has_notes()));
+            put(out, (length as u64) << 1 | u64::from(self.has_notes()));
             out[start..].rotate_left(length);
         }
-        self.encode_notes(&mut out);
+        self.encode_notes(out);
         let mut last = NOWHERE;
         let epitaph = runs.first().filter(|it| is_epitaph(**it));
         if let Some(Run { span, .. }) = epitaph {
             put(
-                &mut out,
+                out,
                 (1 + labels.len() as u64 + (span.end >> (8 * LOW_BYTES))) << 2,
             );
             out.extend(&span.end.to_le_bytes()[..LOW_BYTES]);
@@ -87,19 +95,19 @@ impl Row {
         for &run @ Run { span, state } in &runs[usize::from(epitaph.is_some())..] {
             if let Some((place, gap)) = as_shadow(runs, run) {
                 let flags = if gap > 0 { HAS_GAP } else { 0 };
-                put(&mut out, ((1 + labels.len() + place) as u64) << 2 | flags);
+                put(out, ((1 + labels.len() + place) as u64) << 2 | flags);
                 if gap > 0 {
-                    put(&mut out, gap);
+                    put(out, gap);
                 }
                 last = span;
                 continue;
             }
             if let Some(place) = as_traces(runs, run) {
                 put(
-                    &mut out,
+                    out,
                     ((1 + labels.len() + place) as u64) << 2 | HAS_LANE_STEP,
                 );
-                put(&mut out, span.end);
+                put(out, span.end);
                 last = span;
                 continue;
             }
@@ -111,18 +119,17 @@ impl Row {
             };
             let flags =
                 if lane_step > 0 { HAS_LANE_STEP } else { 0 } | if gap > 0 { HAS_GAP } else { 0 };
-            put(&mut out, u64::from(state.wrapping_add(1)) << 2 | flags);
+            put(out, u64::from(state.wrapping_add(1)) << 2 | flags);
             if lane_step > 0 {
-                put(&mut out, lane_step);
+                put(out, lane_step);
             }
             if gap > 0 {
-                put(&mut out, gap);
+                put(out, gap);
             }
-            put(&mut out, span.units());
+            put(out, span.units());
             last = span;
         }
-        self.encode_receipts(labels.len(), runs, &mut out);
-        out
+        self.encode_receipts(labels.len(), runs, out);
     }
 
     pub fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
@@ -234,22 +241,25 @@ impl Row {
 
     /// Whether it has an alias or a burial that a merge would have acted on.
     pub(crate) fn has_outdated_notes(&self) -> bool {
-        self.has_unburied_aliases() || self.has_burials_of_seen_dots() || self.expects_ended_dots()
+        self.has_notes()
+            && (self.has_unburied_aliases()
+                || self.has_burials_of_seen_dots()
+                || self.expects_ended_dots())
     }
 }
 
 pub(crate) fn take_notes(
     has_notes: bool,
     bytes: &mut &[u8],
-) -> Result<(Aliases, Burials), Malformed> {
+) -> Result<(Rare<Aliases>, Rare<Burials>), Malformed> {
     let take_zero =
         |bytes: &mut &[u8]| bytes.first() == Some(&0) && bytes.split_off_first().is_some();
     let (mut aliases, mut burials) = Default::default();
     if has_notes && take_zero(bytes) {
-        burials = Burials::decode(bytes)?;
+        burials = Burials::decode(bytes)?.into();
     }
     if has_notes && !take_zero(bytes) {
-        aliases = Aliases::decode(bytes)?;
+        aliases = Aliases::decode(bytes)?.into();
     }
     Ok((aliases, burials))
 }

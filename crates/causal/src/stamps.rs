@@ -18,16 +18,14 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::encoding::{put, take};
-use crate::row::{Run, Stage};
+use crate::row::{Run, Stage, State};
+use crate::spans::{self, Cursor, Edits};
 use crate::{Dot, Malformed, Row, Span, Timestamp};
 
 /// A line keeps so many stamps of one birth: its first, its last, and one for all between.
 const MOST_OF_ONE_BIRTH: usize = 3;
 /// And so many in all. Only a line that expires again and again, while nothing can be destroyed, has several births.
 const MOST_IN_A_LINE: usize = 16;
-
-/// So many are sooner looked up in a row than walked beside it.
-const FEW_RUNS: usize = 4;
 
 /// In a row's list of runs or of stamps.
 type Places = SmallVec<[u32; 32]>;
@@ -64,8 +62,13 @@ impl Stamp {
         self.born >= Some(Timestamp(Self::BEYOND_CLOCKS))
     }
 
+    /// As their writes were made.
+    fn order(&self) -> impl Ord + use<> {
+        (self.made, Reverse(self.born), self.name, self.is_amended)
+    }
+
     /// Later times can only keep a line for longer.
-    fn merge(self, other: Self) -> Self {
+    pub(crate) fn merge(self, other: Self) -> Self {
         let (is_amended, born) = (self.is_amended, self.born).max((other.is_amended, other.born));
         Self {
             made: self.made.max(other.made),
@@ -80,32 +83,69 @@ impl Stamp {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Stamps(Vec<(Span, Stamp)>);
 
-/// Looks up spans that come in order.
-struct Cursor<'a>(&'a [(Span, Stamp)]);
+type Stamped = (Span, Stamp);
 
-impl Cursor<'_> {
-    /// Takes off the front of `rest` the dots that have the stamp of its first.
+impl spans::Entry for Stamped {
+    type Value = Stamp;
+
     #[inline(always)]
-    fn split_off(&mut self, rest: &mut Span) -> Option<(Span, Option<Stamp>)> {
-        if rest.start == rest.end {
-            return None;
+    fn of(span: Span, stamp: Stamp) -> Self {
+        (span, stamp)
+    }
+
+    #[inline(always)]
+    fn span(&self) -> Span {
+        self.0
+    }
+
+    #[inline(always)]
+    fn value(&self) -> &Stamp {
+        &self.1
+    }
+}
+
+/// What a merge changes in a row's stamps. It is told of dots in their order.
+pub(crate) struct StampEdits<'a> {
+    own: Cursor<'a, Stamped>,
+    theirs: Cursor<'a, Stamped>,
+    edits: Edits<Stamped>,
+}
+
+impl<'a> StampEdits<'a> {
+    pub fn new(own: &'a Stamps, theirs: &'a Stamps) -> Self {
+        Self {
+            own: Cursor(&own.0),
+            theirs: Cursor(&theirs.0),
+            edits: SmallVec::new(),
         }
-        while self
-            .0
-            .first()
-            .is_some_and(|it| it.0.bound() <= rest.first())
-        {
-            self.0 = &self.0[1..];
+    }
+
+    /// These dots are no longer live.
+    pub fn end(&mut self, dots: Span) {
+        match self.edits.last_mut() {
+            Some((last, None)) if last.bound() == dots.first() => last.end = dots.end,
+            _ => self.edits.push((dots, None)),
         }
-        let (end, stamp) = match self.0.first().filter(|it| it.0.lane == rest.lane) {
-            Some((next, stamp)) if next.start <= rest.start => (next.end, Some(*stamp)),
-            Some((next, _)) => (next.start, None),
-            None => (rest.end, None),
-        };
-        let end = end.min(rest.end);
-        let part = Span { end, ..*rest };
-        rest.start = end;
-        Some((part, stamp))
+    }
+
+    /// These are live after the merge.
+    #[inline]
+    pub fn merge(&mut self, mut dots: Span) {
+        while let Some((mut part, theirs)) = self.theirs.split_off(&mut dots) {
+            while let Some(theirs) = theirs
+                && let Some((span, own)) = self.own.split_off(&mut part)
+            {
+                if own != Some(theirs) {
+                    let merged = own.map_or(*theirs, |it| it.merge(*theirs));
+                    self.edits
+                        .extend((own != Some(&merged)).then_some((span, Some(merged))));
+                }
+            }
+        }
+    }
+
+    pub fn finish(self) -> Edits<Stamped> {
+        self.edits
     }
 }
 
@@ -119,87 +159,25 @@ impl Stamps {
         self.0.first().map_or(0, |_| 12 + 4 * self.0.len())
     }
 
+    pub fn are_enough_to_thin(&self) -> bool {
+        self.0.len() > MOST_OF_ONE_BIRTH
+    }
+
+    /// A copy that seldom has to grow when `other` is merged into it.
+    pub fn with_room_for(&self, other: &Self) -> Self {
+        Self(spans::with_room(&self.0, other.0.len().min(4)))
+    }
+
+    pub fn edit(&mut self, edits: &Edits<Stamped>) {
+        spans::edit(&mut self.0, edits);
+    }
+
     #[inline(always)]
     fn push(&mut self, span: Span, stamp: Option<Stamp>) {
-        match (self.0.last_mut(), stamp) {
-            (Some(last), Some(stamp)) if last.1 == stamp && last.0.bound() == span.first() => {
-                last.0.end = span.end
-            }
-            (_, stamp) => self.0.extend(stamp.map(|stamp| (span, stamp))),
+        if let Some(stamp) = stamp {
+            spans::push(&mut self.0, span, stamp);
         }
     }
-
-    /// Gives these dots a stamp, whatever they had.
-    fn set(&mut self, mut span: Span, stamp: Stamp) {
-        let from = self.0.partition_point(|it| it.0.bound() < span.first());
-        let touched = self.0[from..]
-            .iter()
-            .take_while(|it| it.0.first() <= span.bound());
-        let touched = from..from + touched.count();
-        let old = &self.0[touched.clone()];
-        let before = old.first().filter(|it| it.0.start < span.start);
-        let mut before = before.map(|it| {
-            (
-                Span {
-                    end: span.start,
-                    ..it.0
-                },
-                it.1,
-            )
-        });
-        let after = old.last().filter(|it| span.end < it.0.end);
-        let mut after = after.map(|it| {
-            (
-                Span {
-                    start: span.end,
-                    ..it.0
-                },
-                it.1,
-            )
-        });
-        if let Some((joined, _)) = before.take_if(|it| it.1 == stamp) {
-            span.start = joined.start;
-        }
-        if let Some((joined, _)) = after.take_if(|it| it.1 == stamp) {
-            span.end = joined.end;
-        }
-        let new = SmallVec::<[_; 3]>::from_iter(
-            [before, Some((span, stamp)), after].into_iter().flatten(),
-        );
-        self.0.splice(touched, new);
-    }
-
-    /// Visits each part of `spans`, which come in order, over which neither has a change of stamp.
-    fn overlay(
-        &self,
-        other: &Self,
-        spans: impl Iterator<Item = Span>,
-        mut visit: impl FnMut(Span, Option<Stamp>, Option<Stamp>),
-    ) {
-        let (mut mine, mut theirs) = (Cursor(&self.0), Cursor(&other.0));
-        for mut rest in spans {
-            while let Some((mut part, a)) = mine.split_off(&mut rest) {
-                while let Some((span, b)) = theirs.split_off(&mut part) {
-                    visit(span, a, b);
-                }
-            }
-        }
-    }
-
-    /// Those of both, for the dots that are live in `merged`.
-    pub fn merge(&self, other: &Self, merged: &Row) -> Self {
-        let mut all = Self(Vec::with_capacity(self.0.len() + other.0.len()));
-        if !self.is_empty() || !other.is_empty() {
-            self.overlay(other, merged.live_spans(), |span, a, b| {
-                all.push(span, either(a, b))
-            });
-        }
-        all
-    }
-}
-
-fn either(a: Option<Stamp>, b: Option<Stamp>) -> Option<Stamp> {
-    a.into_iter().chain(b).reduce(Stamp::merge)
 }
 
 impl Row {
@@ -211,7 +189,7 @@ impl Row {
             loop {
                 let (label, rest) = run.as_mut()?;
                 if let Some((span, stamp)) = cursor.split_off(rest) {
-                    return Some((label.field, span, stamp));
+                    return Some((label.field, span, stamp.copied()));
                 }
                 run = runs.next();
             }
@@ -247,47 +225,35 @@ impl Row {
     /// This part of a row, with the stamps that it had in the `whole`.
     #[must_use]
     pub fn stamped_as_in(mut self, whole: &Self) -> Self {
-        self.stamps = whole.stamps.merge(&Stamps::default(), &self);
+        let (none, mut stamps) = (Stamps::default(), Stamps::default());
+        let mut edits = StampEdits::new(&none, &whole.stamps);
+        self.live_spans().for_each(|it| edits.merge(it));
+        stamps.edit(&edits.finish());
+        self.stamps = stamps;
         self
-    }
-
-    /// The stamps for `merged`, which is the merge of this row and `other` in all else.
-    pub(crate) fn merged_stamps(&self, other: &Self, merged: &Self) -> Stamps {
-        // The usual delta is an add, which leaves every old stamp as it is.
-        let is_new = |run: &Run| other.stage(run.state) == Stage::Live && !self.has_seen(run.span);
-        if other.runs.len() > FEW_RUNS
-            || self.has_notes()
-            || other.has_notes()
-            || !other.runs.iter().all(is_new)
-        {
-            return self.stamps.merge(&other.stamps, merged);
-        }
-        let mut all = Stamps(Vec::with_capacity(
-            self.stamps.0.len() + other.stamps.0.len(),
-        ));
-        all.0.extend_from_slice(&self.stamps.0);
-        (other.stamps.0.iter()).for_each(|(span, stamp)| all.set(*span, *stamp));
-        all
     }
 
     /// The stamps of the dots `from`, for the dots with the same counters in another lane.
     pub(crate) fn stamps_moved(&self, mut from: Span, Span { lane, .. }: Span) -> Stamps {
         let (mut cursor, mut moved) = (Cursor(&self.stamps.0), Stamps::default());
         while let Some((span, stamp)) = cursor.split_off(&mut from) {
-            moved.push(Span { lane, ..span }, stamp);
+            moved.push(Span { lane, ..span }, stamp.copied());
         }
         moved
     }
 
     /// Whether `other` has no stamp that would change one of this row's live dots.
     pub(crate) fn covers_stamps_of(&self, other: &Self) -> bool {
-        let mut covered = true;
-        if !other.stamps.is_empty() {
-            (self.stamps).overlay(&other.stamps, self.live_spans(), |_, mine, theirs| {
-                covered &= either(mine, theirs) == mine
-            });
+        let mut edits = StampEdits::new(&self.stamps, &other.stamps);
+        let mut runs = Cursor(&self.runs);
+        for &(mut span, _) in &other.stamps.0 {
+            while let Some((dots, state)) = runs.split_off(&mut span) {
+                if state.is_some_and(|it| self.stage(*it) == Stage::Live) {
+                    edits.merge(dots);
+                }
+            }
         }
-        covered
+        edits.edits.is_empty()
     }
 
     /// The places of the live runs, in the order of their labels.
@@ -320,103 +286,78 @@ impl Row {
         places
     }
 
-    /// Visits the stamped dots in their order, cut wherever a run or a stamp ends, each with the place of its stamp.
-    fn for_each_piece(&self, mut visit: impl FnMut(Run, usize)) {
-        let (stamps, mut next) = (&self.stamps.0, 0);
-        for &Run { span, state } in &self.runs {
-            while let Some((dots, _)) = stamps.get(next).filter(|it| it.0.first() < span.bound()) {
-                if dots.lane == span.lane && span.start < dots.end {
-                    let (start, end) = (span.start.max(dots.start), span.end.min(dots.end));
-                    visit(
-                        Run {
-                            span: Span { start, end, ..span },
-                            state,
-                        },
-                        next,
-                    );
-                    if end < dots.end {
-                        break;
-                    }
-                }
-                next += 1;
-            }
-        }
-    }
-
-    /// The pieces of those lines that may have stamps to spare, or an unknown birth to fill in.
-    fn crowded_pieces(&self) -> Vec<(Run, Stamp)> {
-        #[derive(Clone, Copy, Default)]
-        struct Tally {
-            /// The places of its first few different stamps.
-            different: [u32; MOST_OF_ONE_BIRTH],
-            count: u8,
-            is_crowded: bool,
-        }
-        let mut tallies = SmallVec::<[_; 32]>::from_elem(Tally::default(), self.labels.len());
-        let (tallies, stamps, mut is_any) = (&mut tallies[..], &self.stamps.0, false);
-        self.for_each_piece(|run, place| {
-            let (Some(tally), stamp) = (tallies.get_mut(run.state as usize), &stamps[place].1)
-            else {
-                return;
-            };
-            let count = usize::from(tally.count);
-            if tally.different[..count]
-                .iter()
-                .all(|it| stamps[*it as usize].1 != *stamp)
-            {
-                match tally
-                    .different
-                    .get_mut(count)
-                    .filter(|_| stamp.born.is_some())
-                {
-                    Some(free) => (*free, tally.count) = (place as u32, tally.count + 1),
-                    None => (tally.is_crowded, is_any) = (true, true),
-                }
-            }
-        });
-        let mut pieces = Vec::new();
-        if is_any {
-            self.for_each_piece(|run, place| {
-                if tallies
-                    .get(run.state as usize)
-                    .is_some_and(|it| it.is_crowded)
-                {
-                    pieces.push((run, stamps[place].1));
-                }
-            });
-        }
-        pieces
-    }
-
     /// This row as a replica stores it, so that a busy line does not grow with each add. The units between its first and its
     /// last count as made with the latest of them. The order in which they came makes no difference.
     #[must_use]
     pub fn thinning_stamps(mut self) -> Self {
-        if self.stamps.0.len() <= MOST_OF_ONE_BIRTH {
-            return self;
-        }
-        let mut pieces = self.crowded_pieces();
-        let mut stamps = Vec::from_iter(pieces.iter_mut().map(|(run, it)| (run.state, it)));
-        stamps.sort_by_key(|(state, _)| *state);
-        let lines = stamps.chunk_by_mut(|a, b| a.0 == b.0);
-        for line in lines.filter(|it| it.len() > MOST_OF_ONE_BIRTH) {
-            // A reader would take an unknown birth from the earlier units too.
-            line.sort_unstable_by_key(|(_, it)| (it.made, Reverse(it.born), it.name));
-            line.iter_mut().fold(None, |latest, (_, it)| {
-                it.born = it.born.or(latest);
-                latest.max(it.born)
-            });
-            line.sort_by_key(|(_, it)| (it.born, it.is_amended));
-            for of_one_birth in
-                line.chunk_by_mut(|(_, a), (_, b)| (a.born, a.is_amended) == (b.born, b.is_amended))
-            {
-                join_the_middle(of_one_birth, MOST_OF_ONE_BIRTH);
-            }
-            join_the_middle(line, MOST_IN_A_LINE);
-        }
-        // From the last, so that joining many moves few.
-        (pieces.into_iter().rev()).for_each(|(run, stamp)| self.stamps.set(run.span, stamp));
+        self.thin_stamps(|_| true);
         self
+    }
+
+    /// Thins only the lines that have any of these dots, or one next to them.
+    pub(crate) fn thin_stamps_beside(&mut self, dots: &[Span]) {
+        let mut states = SmallVec::<[State; 8]>::new();
+        for span in dots {
+            // The end of a dot can cut a run in two.
+            let is_live =
+                (self.state_within(*span)).is_some_and(|it| self.stage(it) == Stage::Live);
+            let start = span.start.saturating_sub(u64::from(!is_live));
+            let runs = self.runs_within(Span { start, ..*span });
+            states.extend(
+                runs.map(|it| it.state)
+                    .filter(|it| self.stage(*it) == Stage::Live),
+            );
+        }
+        states.sort_unstable();
+        states.dedup();
+        match states[..] {
+            [] => {}
+            [only] => self.thin_stamps(|it| it == only),
+            ref all => self.thin_stamps(|it| all.binary_search(&it).is_ok()),
+        }
+    }
+
+    pub(crate) fn thin_stamps(&mut self, is_wanted: impl Fn(State) -> bool) {
+        if !self.stamps.are_enough_to_thin() {
+            return;
+        }
+        let (mut cursor, mut pieces) = (Cursor(&self.stamps.0), SmallVec::<[_; 16]>::new());
+        for &Run { mut span, state } in self.runs.iter().filter(|it| is_wanted(it.state)) {
+            while let Some((dots, stamp)) = cursor.split_off(&mut span) {
+                if let Some(stamp) = stamp {
+                    pieces.push((state, dots, stamp));
+                }
+            }
+        }
+        pieces.sort_by_key(|it| it.0);
+        let mut edits = Edits::<Stamped>::new();
+        for line in pieces
+            .chunk_by(|a, b| a.0 == b.0)
+            .filter(|it| it.len() > MOST_OF_ONE_BIRTH)
+        {
+            let mut kinds = SmallVec::<[_; 8]>::new();
+            for (_, _, stamp) in line {
+                if kinds
+                    .last()
+                    .is_none_or(|it: &(&Stamp, Stamp)| it.0 != *stamp)
+                {
+                    kinds.push((*stamp, **stamp));
+                }
+            }
+            kinds.sort_unstable_by_key(|it| it.0.order());
+            kinds.dedup();
+            thin(&mut kinds);
+            kinds.retain(|(old, new)| *old != new);
+            kinds.sort_unstable_by_key(|it| it.0.order());
+            for (_, dots, stamp) in line.iter().filter(|_| !kinds.is_empty()) {
+                if let Ok(place) = kinds.binary_search_by_key(&stamp.order(), |it| it.0.order()) {
+                    edits.push((*dots, Some(kinds[place].1)));
+                }
+            }
+        }
+        drop(pieces);
+        edits.sort_unstable_by_key(|it| it.0.first());
+        self.stamps.edit(&edits);
     }
 
     pub(crate) fn encode_stamps(&self, out: &mut Vec<u8>) {
@@ -440,6 +381,7 @@ impl Row {
             let mut rest = self.runs[place as usize].span;
             let mut cursor = Cursor(&stamps[firsts[place as usize] as usize..]);
             while let Some((part, stamp)) = cursor.split_off(&mut rest) {
+                let stamp = stamp.copied();
                 if stamp != open && (runs > 0 || dots.is_some()) {
                     put_entry(out, &mut last, std::mem::take(&mut runs), dots, open);
                 }
@@ -522,14 +464,29 @@ struct Entry {
     taken: u64,
 }
 
+/// Gives each of a line's different stamps, which are in order, the one that is to take its place.
+fn thin(stamps: &mut [(&Stamp, Stamp)]) {
+    // A reader would take an unknown birth from the earlier units too.
+    stamps.iter_mut().fold(None, |latest, (_, it)| {
+        it.born = it.born.or(latest);
+        latest.max(it.born)
+    });
+    let birth = |it: &(&Stamp, Stamp)| (it.1.born, it.1.is_amended);
+    stamps.sort_by_key(birth);
+    for of_one_birth in stamps.chunk_by_mut(|a, b| birth(a) == birth(b)) {
+        join_the_middle(of_one_birth, MOST_OF_ONE_BIRTH);
+    }
+    join_the_middle(stamps, MOST_IN_A_LINE);
+}
+
 /// Leaves at `most` so many different stamps among some that are in order, by giving the oldest but the first their merge.
-fn join_the_middle<T>(stamps: &mut [(T, &mut Stamp)], most: usize) {
+fn join_the_middle<T>(stamps: &mut [(T, Stamp)], most: usize) {
     let is_new = |place: &usize| stamps[*place].1 != stamps[place - 1].1;
     let mut changes = (1..stamps.len()).filter(is_new);
     if let Some((from, until)) = changes.next().zip(changes.nth_back(most - 3)) {
         let middle = &mut stamps[from..until];
-        let merged = middle.iter().fold(*middle[0].1, |all, it| all.merge(*it.1));
-        middle.iter_mut().for_each(|it| *it.1 = merged);
+        let merged = middle.iter().fold(middle[0].1, |all, it| all.merge(it.1));
+        middle.iter_mut().for_each(|it| it.1 = merged);
     }
 }
 

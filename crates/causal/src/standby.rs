@@ -55,7 +55,9 @@ impl Row {
     #[inline]
     pub(crate) fn discount_standbys(&self, states: Range<State>, counts: &mut [u64]) {
         let labels = states.clone().filter_map(|state| self.labels.get(state));
-        if !labels.into_iter().any(Label::is_standby) {
+        if !self.labels.may_have_standbys_or_reprieves()
+            || !labels.into_iter().any(Label::is_standby)
+        {
             return;
         }
         let first = states.start as usize;

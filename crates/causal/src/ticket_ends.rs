@@ -97,7 +97,7 @@ impl Row {
         let (old, burials) = self.sparing_old_dots(&lines, &ahead);
         parts.push(self.without(&Self::killing(ahead.or(&old).spans())));
         Some(Self {
-            burials: self.burials.merge(&burials),
+            burials: self.burials.merge(&burials).into(),
             ..Self::merge_all(&mut parts)
         })
     }

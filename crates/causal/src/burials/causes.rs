@@ -6,7 +6,7 @@
 //! causes = since (length dots)(length dots)        those that were seen, and those seen dead; each is a row of dead dots
 //! ```
 
-use super::{put_dots, take_dots};
+use super::{Burials, put_dots, take_dots};
 use crate::dots::Dots;
 use crate::encoding::{Malformed, put, take};
 use crate::row::Stage;
@@ -79,9 +79,11 @@ impl Context {
             to_come: dots.dots_from(Stage::Live).without(&to_end),
             to_end,
         };
-        let mut row = Row::default();
-        row.burials.causes = causes.unless_empty();
-        row
+        let burials = Burials {
+            causes: causes.unless_empty(),
+            ..Burials::default()
+        };
+        Row::default().with_burials(burials)
     }
 }
 
