@@ -3,7 +3,6 @@
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -34,7 +33,7 @@ const MAX_BACKLOG: usize = 4096;
 const ACCEPTS_IN_A_TURN: u64 = 64;
 /// A stopping node's Redis ports stay open for this long, for the clients that have just been given a slot map with it.
 const LAST_CALL: Duration = Duration::from_millis(300);
-/// And for this long if a proxy has asked for the map. Envoy does so every five seconds, and nothing else moves it.
+/// And for this long while there is a proxy. Envoy fetches the map every five seconds, and nothing else moves it.
 const LAST_CALL_FOR_PROXIES: Duration = Duration::from_millis(6500);
 /// How long requests under way get to finish when the node stops.
 const DRAIN: Duration = Duration::from_secs(5);
@@ -83,6 +82,7 @@ pub struct Shared {
     pub limits: Arc<Limits>,
     pub options: Options,
     pub started: Instant,
+    pub proxies: redis::Proxies,
     /// Present if the listeners speak TLS.
     tls_thread: Option<TlsThread>,
 }
@@ -187,6 +187,7 @@ impl Listeners {
             limits,
             options,
             started: Instant::now(),
+            proxies: redis::Proxies::default(),
             tls_thread,
         });
         let scheduler = &shared.limits.scheduler;
@@ -208,7 +209,12 @@ impl Listeners {
         });
         tokio::spawn(tell_neighbours(shared.store.handle.clone()));
         let watcher = shared.clone();
-        let watching = tokio::spawn(async move { watcher.store.watch_reads().await });
+        let watching = tokio::spawn(async move {
+            tokio::join!(
+                watcher.store.watch_reads(),
+                watcher.proxies.follow(&watcher.store.handle)
+            )
+        });
         let listeners = try_join_all(redis_cluster.into_iter().chain(redis).chain([http]));
         let outcome = tokio::select! {
             outcome = listeners => outcome.map(drop),
@@ -308,8 +314,8 @@ impl Listener {
         let mut stopping = std::pin::pin!(async {
             shared.store.handle.stopping().await;
             if matches!(protocol, Protocol::Redis) {
-                let has_met_a_proxy = shared.store.has_met_a_proxy.load(Relaxed);
-                sleep(if has_met_a_proxy {
+                let has_a_proxy = shared.proxies.count() > 0;
+                sleep(if has_a_proxy {
                     LAST_CALL_FOR_PROXIES
                 } else {
                     LAST_CALL

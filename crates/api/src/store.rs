@@ -1,7 +1,6 @@
 //! The node, as the doors see it: checked requests in, signed answers out.
 
 use std::convert::Infallible;
-use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use cartwheel_protocol::{Found, Level, Node, Refusal, Reply, Request, Saved, Write};
@@ -81,8 +80,6 @@ pub struct Store {
     pub(crate) scripts: Scripts,
     pub(crate) slot_map: SharedMap,
     pub(crate) http_map: SharedMap,
-    pub(crate) proxy_map: SharedMap,
-    pub(crate) has_met_a_proxy: AtomicBool,
     /// With when it was last asked for.
     could_read: Mutex<Option<(Instant, bool)>>,
 }
@@ -100,8 +97,6 @@ impl Store {
             scripts: Scripts::default(),
             slot_map: SharedMap::for_redis(),
             http_map: SharedMap::for_http(),
-            proxy_map: SharedMap::for_proxies(),
-            has_met_a_proxy: AtomicBool::new(false),
             could_read: Mutex::default(),
         }
     }

@@ -35,7 +35,7 @@ pub struct Handle(Arc<Shared>);
 struct Shared {
     requests: mpsc::Sender<Submitted>,
     errands: mpsc::Sender<Errand>,
-    asides: Mutex<[Option<mpsc::Receiver<Aside>>; 2]>,
+    asides: Mutex<[Option<mpsc::Receiver<Aside>>; 3]>,
     stopping: watch::Sender<bool>,
     meter: Mutex<Meter>,
     is_name_contested: AtomicBool,
@@ -59,6 +59,8 @@ pub type Aside = (NodeId, Bytes);
 pub enum Topic {
     Admin,
     Feed,
+    /// From level 13.
+    Proxies,
 }
 
 pub(crate) type Submitted = (Request, Client);
@@ -93,7 +95,7 @@ pub(crate) struct Mailbox {
     pub requests: mpsc::Receiver<Submitted>,
     pub errands: mpsc::Receiver<Errand>,
     /// By [`Topic`].
-    pub asides: [mpsc::Sender<Aside>; 2],
+    pub asides: [mpsc::Sender<Aside>; 3],
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -147,12 +149,12 @@ impl Handle {
     ) -> (Self, Mailbox) {
         let (to_requests, requests) = mpsc::channel(MAX_WAITING_REQUESTS);
         let (to_errands, errands) = mpsc::channel(MAX_WAITING_ERRANDS);
-        let [admin, feed] = [(); 2].map(|()| mpsc::channel(MAX_WAITING_ASIDES));
-        let asides = [admin.0, feed.0];
+        let [admin, feed, proxies] = [(); 3].map(|()| mpsc::channel(MAX_WAITING_ASIDES));
+        let asides = [admin.0, feed.0, proxies.0];
         let shared = Shared {
             requests: to_requests,
             errands: to_errands,
-            asides: Mutex::new([Some(admin.1), Some(feed.1)]),
+            asides: Mutex::new([Some(admin.1), Some(feed.1), Some(proxies.1)]),
             stopping: watch::Sender::new(false),
             meter: Mutex::default(),
             is_name_contested: AtomicBool::default(),

@@ -1,7 +1,7 @@
 //! One connection, as the limits see it.
 
 use std::io::{self, IoSlice};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
@@ -72,6 +72,10 @@ impl Client {
             buffered: 0.into(),
             bytes_moved: 0.into(),
         }
+    }
+
+    pub fn source(&self) -> Option<IpAddr> {
+        self.address.get().map(SocketAddr::ip)
     }
 
     pub fn address(&self) -> String {

@@ -4,7 +4,6 @@
 //! on one that names a dead node, so every slot goes to the first live member with a claim to it.
 
 use std::fmt::Write;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use cartwheel_commands::Reply;
@@ -25,8 +24,6 @@ pub const MAP_GUESS_BYTES: usize = 80 * SLOTS as usize;
 #[derive(Debug, Clone, Copy)]
 pub enum Question {
     Slots,
-    /// The same, from a [proxy](Self::note_a_proxy).
-    SlotsOfAProxy,
     Shards,
     Nodes,
     Info,
@@ -53,24 +50,10 @@ impl Question {
         }))
     }
 
-    /// Envoy gives `MOVED` to its own clients, so it is told the plain ports, and fetches the map every few seconds instead. It is
-    /// known by a connection that sends nothing else, where stock clients first name their library. An old client that is mistaken
-    /// for it loses only the news of changes.
-    pub fn note_a_proxy(&mut self) {
-        if let Self::Slots = self {
-            *self = Self::SlotsOfAProxy;
-        }
-    }
-
     pub async fn run(self, store: &Store, reply: &mut Reply) -> Result<(), Failure> {
         let map = async || (store.slot_map.get(&store.handle).await).or(Err(Failure::ReadStopped));
         match self {
             Self::Slots => slots(&*map().await?, reply),
-            Self::SlotsOfAProxy => {
-                store.has_met_a_proxy.store(true, Relaxed);
-                let map = store.proxy_map.get(&store.handle).await;
-                slots(&*map.or(Err(Failure::ReadStopped))?, reply)
-            }
             Self::Shards => shards(&map().await?.masters, reply),
             Self::Nodes => _ = reply.text(&nodes(&map().await?.masters)),
             Self::Info => {

@@ -1,7 +1,5 @@
 //! `INFO` and `CONFIG GET`: enough for stock clients and tools to start. A node's full figures are at `/metrics`.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use cartwheel_commands::Reply;
 use cartwheel_runtime::meter::Tally;
 
@@ -27,9 +25,9 @@ pub fn info(shared: &Shared, wanted: Args) -> String {
     let server = format!(
         "redis_version:{REDIS_VERSION}\r\nredis_mode:cluster\r\nserver_name:cartwheel\r\n\
          cartwheel_version:{version}\r\nprocess_id:{}\r\ntcp_port:{port}\r\nuptime_in_seconds:{uptime}\r\n\
-         has_met_a_proxy:{}",
+         proxies:{}",
         std::process::id(),
-        u8::from(shared.store.has_met_a_proxy.load(Relaxed))
+        shared.proxies.count()
     );
     let (connected, most) = (
         shared.limits.connections_to(Listener::Redis),

@@ -7,6 +7,7 @@
 //! - Commands for the same slot get it too until all those before them have come again, or they would overtake one.
 //! - Of the commands for that slot that come together, all get it or none, since they may be a pipeline.
 //! - One connection at a time does that for a slot. A command that a pool sends again on another is served, and has come again.
+//! - A [proxy](super::proxies) gets none.
 //! - A client that would close the connection, with writes under way on it, is sent to a neighbour.
 
 use std::hash::{BuildHasher, Hash};
@@ -112,18 +113,21 @@ pub struct Redirects<'a> {
     news: &'a News,
     told: u64,
     detour: Option<Box<Detour>>,
+    spared_until: Option<Instant>,
     pub library: Library,
 }
 
 /// What `CLIENT SETINFO` has told of the client.
 #[derive(Default)]
 pub struct Library {
+    is_named: bool,
     is_ioredis: bool,
     major_version: Option<u32>,
 }
 
 impl Library {
     pub fn learn(&mut self, attribute: &[u8], value: &[u8]) {
+        self.is_named = true;
         if attribute.eq_ignore_ascii_case(b"lib-name") {
             self.is_ioredis = value.starts_with(b"ioredis");
         } else if attribute.eq_ignore_ascii_case(b"lib-ver") {
@@ -177,6 +181,7 @@ impl<'a> Redirects<'a> {
             news,
             told: news.edition.load(Relaxed),
             detour: None,
+            spared_until: None,
             library: Library::default(),
         }
     }
@@ -186,6 +191,14 @@ impl<'a> Redirects<'a> {
         self.detour.is_some()
             || self.news.has_detours.load(Relaxed)
             || self.told != self.news.edition.load(Relaxed)
+    }
+
+    /// Whether it may be a proxy's, given `until` when its address is taken for one. Its news keeps.
+    pub fn is_spared(&mut self, until: impl FnOnce() -> Option<Instant>, now: Instant) -> bool {
+        if self.spared_until < Some(now) && self.detour.is_none() && !self.library.is_named {
+            self.spared_until = until();
+        }
+        self.spared_until > Some(now)
     }
 
     /// The rest of the `MOVED` error, if this command is to get one. `slot` is `None` if it has no key.

@@ -1,9 +1,12 @@
 //! What a connection remembers from one command to the next, and the commands that concern only that.
 
+use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Instant;
 
 use cartwheel_commands::{Protocol, Reply};
 
+use super::cluster::Question;
 use super::commands::{
     self, Args, Chore, Command, Spec, Work, is, unknown_subcommand, wrong_arity,
 };
@@ -43,8 +46,8 @@ pub struct Session<'a> {
     /// From `MULTI` until `EXEC` or `DISCARD`.
     transaction: Option<Transaction>,
     watched: Vec<Watched>,
-    /// It has sent no command but `AUTH` and `CLUSTER`.
-    may_be_a_proxy: bool,
+    /// Its address, while it has sent no command but `AUTH` and `CLUSTER`.
+    possible_proxy: Option<Arc<IpAddr>>,
     /// Present on the cluster port.
     redirects: Option<Redirects<'a>>,
     /// No more commands are to be taken.
@@ -63,7 +66,7 @@ impl<'a> Session<'a> {
             wants_another_database: false,
             transaction: None,
             watched: Vec::new(),
-            may_be_a_proxy: true,
+            possible_proxy: client.source().map(Arc::new),
             redirects,
             is_over: false,
         }
@@ -103,7 +106,12 @@ impl<'a> Session<'a> {
                 reply.error("ERR", wrong);
                 None
             });
-        if let Some(redirects) = self.redirects.as_mut().filter(|it| it.has_news()) {
+        if let Some(redirects) = self.redirects.as_mut().filter(|it| it.has_news())
+            && !redirects.is_spared(
+                || self.shared.proxies.spared_until(self.client.source()?),
+                Instant::now(),
+            )
+        {
             let slot = work.as_ref().and_then(Work::first_key).map(|it| it.slot());
             // Few clients send a transaction again.
             let arrival = match arrival {
@@ -179,7 +187,7 @@ impl<'a> Session<'a> {
     ) -> Result<Option<Work>, Wrong> {
         self.wants_another_database |= is(name, "select") && args != [b"0"];
         let command = self.check(name, args, reply);
-        self.may_be_a_proxy = self.may_be_a_proxy && matches!(self.command, "auth" | "cluster");
+        (self.possible_proxy).take_if(|_| !matches!(self.command, "auth" | "cluster"));
         if self.transaction.is_some() {
             return self.admit_in_transaction(name, command, bytes, reply);
         }
@@ -187,8 +195,10 @@ impl<'a> Session<'a> {
             Some(Command::Node(mut work)) => {
                 if let Work::Spanning(Spanning::Watch(more), _) = &mut work {
                     watch::remember(&mut self.watched, more)?;
-                } else if let (Work::Cluster(question), true) = (&mut work, self.may_be_a_proxy) {
-                    question.note_a_proxy();
+                } else if let (Work::Cluster(Question::Slots), Some(source)) =
+                    (&work, &self.possible_proxy)
+                {
+                    self.shared.proxies.note_request(source);
                 }
                 Ok(Some(work))
             }

@@ -28,10 +28,6 @@ impl SharedMap {
         Self(Mutex::default(), |it| Some(RedisAddress::of(it)?.cluster))
     }
 
-    pub fn for_proxies() -> Self {
-        Self(Mutex::default(), |it| Some(RedisAddress::of(it)?.plain))
-    }
-
     pub fn for_http() -> Self {
         Self(Mutex::default(), |it| Some(it.http_addr.clone()))
     }

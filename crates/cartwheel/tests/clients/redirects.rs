@@ -1,6 +1,10 @@
 //! Cluster clients are told when the slot map changes, and plain clients never are.
 
 use std::net::SocketAddr;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use cartwheel_harness::{Cluster, Spec};
@@ -66,33 +70,51 @@ fn commands_that_are_not_awaited_keep_their_order_only_on_one_connection() -> Re
     Ok(())
 }
 
-/// Envoy passes `MOVED` on, and fetches the map only every five seconds.
+/// Envoy passes `MOVED` on, and fetches the map only every five seconds, from any one node.
 #[test]
-fn a_proxy_is_told_the_plain_ports_and_a_stopping_node_serves_it_until_its_next_map() -> Result<()>
-{
+fn a_proxy_gets_no_moved_and_a_stopping_node_serves_it_until_its_next_map() -> Result<()> {
     let mut cluster = Cluster::start(Spec {
         nodes_per_dc: 2,
         ..Spec::new(BINARY)
     })?;
-    let address = cluster.node(NODE).redis_addr;
-    let names = |map: String, port: SocketAddr| map.contains(&format!(" :{} ", port.port()));
-    let [mut proxy, mut library] = [Redis::connect(address)?, Redis::connect(address)?];
+    let [mut proxy, mut library] =
+        [(); 2].map(|()| Redis::connect(cluster_port(&cluster, NODE)).unwrap());
     library.call("CLIENT SETINFO LIB-NAME go-redis")?;
-    assert!(names(
-        library.say("CLUSTER SLOTS")?,
-        cluster_port(&cluster, NODE)
-    ));
-    assert!(names(proxy.say("CLUSTER SLOTS")?, address));
-    let began = std::time::Instant::now();
-    let served_for = std::thread::scope(|scope| {
-        let stopping = scope.spawn(|| cluster.stop(NODE));
-        while proxy
-            .say("HINCRBY ada mug 1")
-            .is_ok_and(|it| it.starts_with(':'))
-        {}
-        let served_for = began.elapsed();
-        stopping.join().unwrap().map(|_| served_for)
-    })?;
-    assert!(served_for.as_secs() >= 6, "{served_for:?}");
-    Ok(())
+    let is_over = &AtomicBool::new(false);
+    let poll = |address| -> Result<()> {
+        let mut discovery = Redis::connect(address)?;
+        while !is_over.load(Relaxed) && discovery.call("CLUSTER SLOTS").is_ok() {
+            std::thread::sleep(Duration::from_millis(500));
+        }
+        Ok(())
+    };
+    let polled = cluster_port(&cluster, "east-2");
+    let mut story = || -> Result<()> {
+        cluster.wait_for("its neighbour to hear of the proxy", |cluster| {
+            ensure!(redis(cluster)?.say("INFO server")?.contains("proxies:1"));
+            Ok(())
+        })?;
+        cluster.join("east")?;
+        cluster.wait_for("the join to be announced", |_| {
+            ensure!(library.say("HLEN ada")?.starts_with("-MOVED"));
+            Ok(())
+        })?;
+        assert_eq!(proxy.say("HLEN bob")?, ":0");
+        let began = Instant::now();
+        std::thread::scope(|scope| {
+            let stopping = scope.spawn(|| cluster.stop(NODE));
+            while proxy
+                .say("HINCRBY bob mug 1")
+                .is_ok_and(|it| it.starts_with(':'))
+            {}
+            ensure!(began.elapsed().as_secs() >= 6, "{:?}", began.elapsed());
+            stopping.join().unwrap().map(drop)
+        })
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| poll(polled));
+        let outcome = catch_unwind(AssertUnwindSafe(&mut story));
+        is_over.store(true, Relaxed);
+        outcome.unwrap_or_else(|panic| resume_unwind(panic))
+    })
 }

@@ -187,7 +187,6 @@ fn what_is_not_supported_is_an_error_and_does_nothing() -> Result<()> {
 /// The address that serves each slot. It fails on a gap.
 pub fn slots(redis: &mut Redis) -> Result<Vec<String>> {
     let mut slots = Vec::new();
-    redis.call("CLIENT SETINFO LIB-NAME tests")?;
     for range in redis.call("CLUSTER SLOTS")?.parts() {
         let [first, last, node] = range.parts() else {
             panic!("{range}")

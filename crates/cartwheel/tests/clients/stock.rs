@@ -80,10 +80,7 @@ fn shop_through_a_crash(client: &str, program: &[&str]) -> Result<()> {
         Ok(())
     };
     edit(&mut shopper)?;
-    assert_has(
-        crate::redis(&cluster)?.say("INFO server")?,
-        "has_met_a_proxy:0",
-    );
+    assert_has(crate::redis(&cluster)?.say("INFO server")?, "proxies:0");
 
     (0..ADDS).try_for_each(|n| shopper.tell(&format!("add {} pen 1", n % CARTS)))?;
     for n in 0..ADDS {
