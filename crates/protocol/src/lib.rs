@@ -53,6 +53,7 @@ mod pacing;
 mod pairs;
 mod parked;
 mod partition_map;
+mod partition_set;
 mod pieces;
 mod readiness;
 mod repair;

@@ -29,6 +29,11 @@ impl<T> PartitionMap<T> {
         Some(&self.entries[self.place(partition)?].1)
     }
 
+    /// In no particular order.
+    pub fn iter(&self) -> impl Iterator<Item = (Partition, &T)> {
+        self.entries.iter().map(|(partition, it)| (*partition, it))
+    }
+
     pub fn get_mut(&mut self, partition: Partition) -> Option<&mut T> {
         let place = self.place(partition)?;
         Some(&mut self.entries[place].1)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cartwheel_ring::{NodeId, Partition};
+use cartwheel_ring::NodeId;
 
 use super::Node;
 use crate::health::Health;
@@ -15,7 +15,11 @@ impl Node {
         let mut lacking = BTreeSet::new();
         for (partition, batch, backer) in self.serve.holdings().short_writes() {
             for &owner in self.ring().owners(partition).iter() {
-                if owner != self.id() && self.repair.is_awaited(owner, partition, batch) {
+                if owner != self.id()
+                    && !self
+                        .repair
+                        .is_kept_by(&self.local.partitions, owner, partition, batch)
+                {
                     lacking.insert((owner, backer.map(|it| (it.node, it.run.0))));
                 }
             }
@@ -66,12 +70,13 @@ impl Node {
         });
         self.background
             .follow_pulls(local, &mut self.repair, is_beat);
-        if is_beat && self.repair.has_surveyed_at(local.now) {
+        if is_beat && local.store.is_open() {
             note_handover(local, &self.repair);
         }
         if is_beat {
-            (self.serve).regain_backers(&local.turn(), &|node, batches| {
-                self.repair.run_that_has(node, batches)
+            let turn = local.turn();
+            (self.serve).regain_backers(&turn, &|node, batches| {
+                self.repair.run_that_has(turn.partitions, node, batches)
             });
         }
         if self.repair.is_in_a_hurry() {
@@ -85,13 +90,8 @@ impl Node {
 
 /// Works out what this node's pongs are to say, for the [horizon](crate::expiry) of expiry.
 fn note_handover(local: &mut Local, repair: &Repair) {
-    let done_before = |stray: &Partition| repair.kept_before(*stray, |owners| owners / 2 + 1);
-    let least = local
-        .partitions
-        .strays()
-        .iter()
-        .map(done_before)
-        .fold(local.now, Ord::min);
+    let least =
+        (repair.handed_over_before(&local.partitions)).map_or(local.now, |it| it.min(local.now));
     local.horizon.own_done_before = Some((local.run, least));
 }
 

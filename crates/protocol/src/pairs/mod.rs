@@ -17,6 +17,7 @@
 mod dealings;
 mod note;
 mod tie;
+mod ties;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -31,9 +32,11 @@ use self::note::NoteKeeper;
 pub use self::note::Voucher;
 pub(crate) use self::tie::{Pairing, Promised};
 use self::tie::{Tie, others};
+use self::ties::Ties;
 use crate::Time;
 use crate::membership::View;
 use crate::message::Id;
+use crate::partition_set::PartitionSet;
 use crate::readiness::{PartitionState, Readiness};
 use crate::serve::Peers;
 use crate::steps::Steps;
@@ -68,8 +71,7 @@ impl Turn<'_> {
 /// This node's end of all its pairs, in one life of its disk.
 #[derive(Default)]
 pub(crate) struct Pairs {
-    /// Only for partitions that have an owner away, or have had.
-    ties: BTreeMap<Partition, Tie>,
+    ties: Ties,
     /// Rises whenever something makes syncs that are under way worthless to some tie.
     epoch: u64,
     /// The other owners of this node's partitions, unless the ring has changed since the last beat.
@@ -102,15 +104,20 @@ pub(crate) enum Covering {
 impl Pairs {
     /// Those whose disks must have a write too, if this node's copy is to make it full.
     pub fn promised(&self, partition: Partition) -> Promised {
-        (self.ties.get(&partition)).map_or_else(Promised::new, Tie::promised)
+        (self.ties.get(partition)).map_or_else(Promised::new, Tie::promised)
     }
 
     pub fn has_promised(&self, partition: Partition) -> bool {
-        self.ties.get(&partition).is_some_and(Tie::is_bound)
+        self.bound().contains(&partition)
+    }
+
+    /// The partitions in which it has.
+    pub fn bound(&self) -> &PartitionSet {
+        self.ties.bound()
     }
 
     pub fn is_cover(&self, partition: Partition) -> bool {
-        self.ties.get(&partition).is_some_and(Tie::is_cover)
+        self.ties.get(partition).is_some_and(Tie::is_cover)
     }
 
     pub fn covering(&self, partition: Partition) -> Covering {
@@ -130,8 +137,9 @@ impl Pairs {
         entropy: &mut fastrand::Rng,
     ) -> Vec<(Pairing, u16)> {
         self.save(store, entropy);
-        let pairing =
-            |it| (self.ties.get(it)).map_or_else(Pairing::default, |it| it.tell(asker, run));
+        let pairing = |it: &Partition| {
+            (self.ties.get(*it)).map_or_else(Pairing::default, |it| it.tell(asker, run))
+        };
         let all = Vec::from_iter(partitions.iter().map(pairing));
         let runs = all.chunk_by(|a, b| a == b);
         let mut runs = Vec::from_iter(runs.map(|run| (run[0], run.len() as u16)));
@@ -144,7 +152,7 @@ impl Pairs {
         let is_away = |node: &NodeId| {
             self.away.contains(node) || self.dealings.get(node).is_some_and(Dealings::is_put_off)
         };
-        self.returns.0 <= USUAL_RETURNS && self.ties.values().any(|it| it.is_parting(is_away))
+        self.returns.0 <= USUAL_RETURNS && self.ties.iter().any(|(_, it)| it.is_parting(is_away))
     }
 }
 
@@ -152,11 +160,14 @@ impl Pairs {
 impl Pairs {
     /// Takes back what the disk says. `ring` is the one that it was stored under.
     pub fn restored(note: Note, voucher: Option<Voucher>, ring: &Ring, me: NodeId) -> Self {
-        let covers = note.covers(voucher);
-        let tie =
-            |(partition, cover)| (partition, Tie::restored(others(ring, partition, me), cover));
+        let mut ties = Ties::default();
+        for (partition, cover) in note.covers(voucher) {
+            ties.add(partition, || {
+                Tie::restored(others(ring, partition, me), cover)
+            });
+        }
         Self {
-            ties: covers.map(tie).collect(),
+            ties,
             note: NoteKeeper::restored(&note, voucher),
             ..Self::default()
         }
@@ -164,14 +175,12 @@ impl Pairs {
 
     /// The node may have been running since it was put back to a snapshot. So its partners are to be covers no more.
     pub fn taint(&mut self) {
-        self.ties
-            .values_mut()
-            .for_each(|it| it.taint(&mut self.epoch));
+        self.ties.change_all(|_, it| it.taint(&mut self.epoch));
     }
 
     /// The node may have been put back to a snapshot, with its voucher. It learns its promises again as it catches up.
     pub fn distrust(&mut self) {
-        self.ties.values_mut().for_each(Tie::distrust);
+        self.ties.change_all(|_, it| it.distrust());
         self.dealings.clear();
         self.needs_review = true;
         self.note.note_loss(!self.ties.is_empty());
@@ -188,11 +197,13 @@ impl Pairs {
 
     pub fn follow(&mut self, ring: &Ring, me: NodeId) {
         (self.fellows, self.needs_review) = (None, true);
-        self.ties.retain(|partition, tie| {
-            let has_ended = tie.follow(others(ring, *partition, me), &mut self.epoch);
+        let mut lost = Vec::new();
+        self.ties.change_all(|partition, tie| {
+            let has_ended = tie.follow(others(ring, partition, me), &mut self.epoch);
             self.note.note_loss(has_ended);
-            ring.owners(*partition).contains(&me)
+            lost.extend((!ring.owners(partition).contains(&me)).then_some(partition));
         });
+        lost.into_iter().for_each(|it| self.ties.remove(it));
     }
 
     /// After [`Self::follow`], for a partition in which this node votes. A new owner is as good as away until it votes too.
@@ -205,9 +216,12 @@ impl Pairs {
     ) {
         let (earlier, others) = (before.owners(partition), others(ring, partition, me));
         if let Some(newcomer) = tie::only(others, |it| !earlier.contains(&it)) {
-            let tie =
-                (self.ties.entry(partition)).or_insert_with(|| Tie::new(others, &mut self.epoch));
-            tie.doubt(newcomer);
+            self.ties
+                .add(partition, || Tie::new(others, &mut self.epoch));
+            self.ties.change(partition, |it| {
+                it.doubt(newcomer);
+                false
+            });
         }
     }
 
@@ -222,11 +236,12 @@ impl Pairs {
         self.needs_review = true;
         let relying = said.iter().filter(|(_, it)| it.relies_on_asker());
         let partners = Promised::from_iter(relying.map(|(node, _)| *node));
-        if !partners.is_empty() || self.ties.contains_key(&partition) {
+        if !partners.is_empty() || self.ties.get(partition).is_some() {
             let others = others(ring, partition, me);
-            let tie =
-                (self.ties.entry(partition)).or_insert_with(|| Tie::new(others, &mut self.epoch));
-            self.note.note_loss(tie.inherit(&partners));
+            self.ties
+                .add(partition, || Tie::new(others, &mut self.epoch));
+            self.note
+                .note_loss(self.ties.change(partition, |it| it.inherit(&partners)));
         }
     }
 
@@ -240,7 +255,7 @@ impl Pairs {
     ) -> bool {
         said.is_for(own_run)
             && !self.was_reverted
-            && match self.ties.get(&partition) {
+            && match self.ties.get(partition) {
                 Some(tie) => {
                     !tie.is_tainted && (said.is_of_cover() || tie.may_resume_with(owner, said))
                 }
@@ -256,18 +271,13 @@ impl Pairs {
         state: PartitionState,
         said: Pairing,
     ) {
-        let Some(tie) = self.ties.get_mut(&partition) else {
-            return;
-        };
-        let before = tie.clone();
-        let has_ended = tie.hear(
-            owner,
-            state.readiness == Readiness::Quorum,
-            said,
-            &mut self.epoch,
-        );
-        self.note.note_loss(has_ended);
-        self.needs_review |= *tie != before;
+        let votes = state.readiness == Readiness::Quorum;
+        self.needs_review |= self.ties.change(partition, |tie| {
+            let before = tie.clone();
+            self.note
+                .note_loss(tie.hear(owner, votes, said, &mut self.epoch));
+            *tie != before
+        });
     }
 
     /// A sync that began in `epoch` has brought all that a partner had when it said that it had promised.
@@ -278,9 +288,9 @@ impl Pairs {
         epoch: u64,
         has_previous_owners: bool,
     ) {
-        if let Some(tie) = self.ties.get_mut(&partition)
-            && tie.become_cover(partner, epoch, has_previous_owners)
-        {
+        if self.ties.change(partition, |it| {
+            it.become_cover(partner, epoch, has_previous_owners)
+        }) {
             self.needs_review = true;
             self.note.note_gain();
         }
@@ -288,7 +298,7 @@ impl Pairs {
 
     /// The partition has no previous owners any more, so a restart would forget nothing.
     pub fn note_no_previous_owners(&mut self, partition: Partition) {
-        if self.ties.get_mut(&partition).is_some_and(Tie::make_lasting) {
+        if self.ties.change(partition, Tie::make_lasting) {
             self.note.note_gain();
         }
     }
@@ -297,9 +307,10 @@ impl Pairs {
     pub fn free(&mut self, partner: NodeId, id: Id, partitions: &Steps) {
         self.needs_review = true;
         for partition in partitions.partitions() {
-            if let Some(tie) = self.ties.get_mut(&partition) {
-                self.note.note_loss(tie.free(partner, &mut self.epoch));
-            }
+            self.note.note_loss(
+                self.ties
+                    .change(partition, |it| it.free(partner, &mut self.epoch)),
+            );
         }
         self.dealings.entry(partner).or_default().owe_freedom(id);
     }
@@ -308,14 +319,17 @@ impl Pairs {
         self.needs_review = true;
         let dealings = self.dealings.get_mut(&partner);
         for partition in dealings.map(|it| it.take_freed(id)).unwrap_or_default() {
-            (self.ties.entry(partition)).and_modify(|it| it.freed(|to| to == partner));
+            self.ties.change(partition, |it| {
+                it.freed(|to| to == partner);
+                false
+            });
         }
     }
 
     /// Puts the covers in the batch that is filling, if they have changed. Call it as each event ends.
     pub fn save(&mut self, store: &mut Store, entropy: &mut fastrand::Rng) {
         let covers =
-            (self.ties.iter()).filter_map(|(partition, it)| Some((*partition, it.cover()?)));
+            (self.ties.iter()).filter_map(|(partition, it)| Some((partition, it.cover()?)));
         self.note.save(covers, store, entropy);
     }
 
@@ -366,9 +380,7 @@ impl Pairs {
             }
             self.away = away;
             self.dealings.retain(|node, _| !has_ended(node));
-            self.ties
-                .values_mut()
-                .for_each(|it| it.freed(|to| has_ended(&to)));
+            self.ties.change_all(|_, it| it.freed(|to| has_ended(&to)));
             self.review(turn, owned());
         }
         self.note.beat(turn.now, turn.store);
@@ -388,17 +400,19 @@ impl Pairs {
             let votes = state.readiness == Readiness::Quorum;
             let others = others(turn.view.ring(), partition, turn.me);
             let absentee = tie::only(others, |it| votes && self.away.contains(&it));
-            if absentee.is_none() && !self.ties.contains_key(&partition) {
+            if absentee.is_none() && self.ties.get(partition).is_none() {
                 continue;
             }
-            let tie =
-                (self.ties.entry(partition)).or_insert_with(|| Tie::new(others, &mut self.epoch));
-            self.note.note_loss(votes && tie.review(absentee));
+            self.ties
+                .add(partition, || Tie::new(others, &mut self.epoch));
+            self.note
+                .note_loss(votes && self.ties.change(partition, |it| it.review(absentee)));
+            let tie = self.ties.get(partition).expect("it has just been added");
             for (node, approach) in tie.wants() {
                 wanted.entry(node).or_default().add(approach, partition);
             }
             if votes && tie.is_empty() {
-                self.ties.remove(&partition);
+                self.ties.remove(partition);
             }
         }
         wanted

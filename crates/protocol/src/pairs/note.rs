@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::tie::Cover;
 use crate::Time;
+use crate::partition_set::PartitionSet;
 use crate::steps::Steps;
 use crate::store::Store;
 use crate::timing::pairs::RENAME_NOTE;
@@ -105,18 +106,18 @@ impl NoteKeeper {
         if !std::mem::take(&mut self.is_outdated) || !store.is_open() {
             return;
         }
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        let mut groups = BTreeMap::<_, PartitionSet>::new();
         for (partition, cover) in covers {
             groups
                 .entry((cover.partner, cover.is_lasting))
                 .or_default()
-                .push(partition);
+                .insert(partition);
         }
         let is_any_lasting = groups.keys().any(|(_, is_lasting)| *is_lasting);
         self.unsynced = is_any_lasting.then(|| Voucher(entropy.u64(..)));
         let note = Note {
             names: self.unsynced.into_iter().chain(self.voucher).collect(),
-            covers: Vec::from_iter(groups.into_iter().map(|(it, all)| (it, Steps::to(&all)))),
+            covers: Vec::from_iter(groups.into_iter().map(|(it, all)| (it, all.steps()))),
         };
         store.put_covers(Some(&note).filter(|it| !it.covers.is_empty()));
         self.batch = store.latest_batch();

@@ -14,7 +14,7 @@ pub(crate) type Promised = SmallVec<[NodeId; 2]>;
 
 /// The other two owners, if there are three and `me` is one.
 pub(super) fn others(ring: &Ring, partition: Partition, me: NodeId) -> Option<[NodeId; 2]> {
-    match *ring.owners(partition) {
+    match **ring.owners_of(ring.owner_set(partition)) {
         [own, one, other] | [one, own, other] | [one, other, own] if own == me => {
             Some([one, other])
         }

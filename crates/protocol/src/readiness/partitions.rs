@@ -14,13 +14,14 @@ use super::{
 };
 use crate::membership::View;
 use crate::pairs::{self, Pairs};
+use crate::partition_set::PartitionSet;
 use crate::store::{Digest, Store};
 
 /// One [`PartitionState`] for each partition of the ring, owned or not.
 pub(crate) struct PartitionStates {
     all: Vec<PartitionState>,
     catching_up: BTreeSet<Partition>,
-    strays: BTreeSet<Partition>,
+    strays: PartitionSet,
     previous_owners: PreviousOwnerLists,
     /// As the disk has it.
     heritage: Heritage,
@@ -39,7 +40,7 @@ impl PartitionStates {
         Self {
             all,
             catching_up: BTreeSet::new(),
-            strays: BTreeSet::new(),
+            strays: PartitionSet::default(),
             previous_owners: PreviousOwnerLists::default(),
             heritage: Heritage::default(),
             holes: Holes::default(),
@@ -82,7 +83,7 @@ impl PartitionStates {
     ) -> Vec<Partition> {
         let (ring, mut lost_votes) = (view.ring(), Vec::new());
         self.pairs.follow(ring, me);
-        self.everywhere = Everywhere::default();
+        self.everywhere.doubt();
         self.previous_owners
             .follow_member_list(|node| view.is_present(node));
         for partition in (0..self.all.len() as u16).map(Partition) {
@@ -304,7 +305,7 @@ impl PartitionStates {
     pub fn distrust(&mut self) {
         self.pairs.distrust();
         self.caretaking = Caretaking::default();
-        self.everywhere = Everywhere::default();
+        self.everywhere.doubt();
         self.previous_owners.restart();
         for (partition, state) in (0..).map(Partition).zip(&mut self.all) {
             (state.readiness, state.has_synced) = (Readiness::WriteOnly, false);
@@ -344,7 +345,7 @@ impl PartitionStates {
     }
 
     /// The partitions that this node must hand over.
-    pub fn strays(&self) -> &BTreeSet<Partition> {
+    pub fn strays(&self) -> &PartitionSet {
         &self.strays
     }
 

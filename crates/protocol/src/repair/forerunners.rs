@@ -7,12 +7,13 @@
 //! The forerunner may have lost the hints since. So the pull counts only if its log still has the commit that it was at when it
 //! confirmed them. If anything fails, the hints are fetched.
 
-use cartwheel_ring::{NodeId, Partition};
+use cartwheel_ring::NodeId;
 
 use super::items::Forerunner;
 use super::{Order, Repair, Turn};
 use crate::Time;
 use crate::message::Id;
+use crate::partition_set::PartitionSet;
 use crate::timing::background::STALLED_AFTER;
 
 /// The pull from a forerunner that a notice waits for.
@@ -50,10 +51,10 @@ impl Repair {
     }
 
     fn begin_detour(&mut self, turn: &mut Turn, forerunner: &Forerunner) -> Option<Detour> {
-        let (node, partitions) = (forerunner.node, partitions(turn, forerunner));
+        let (node, partitions) = (forerunner.node, turn.set_of(&forerunner.partitions));
         if node == turn.me
             || !turn.view.is_present(node)
-            || !partitions.iter().any(|it| turn.keeps(*it))
+            || !partitions.iter().any(|it| turn.keeps(it))
         {
             return None;
         }
@@ -94,20 +95,18 @@ impl Repair {
         detour: Detour,
     ) {
         let Forerunner { node, through, .. } = *forerunner;
-        let lacking = Vec::from_iter(turn.store.put_off(node).map(|it| it.partition));
-        for partition in partitions(turn, forerunner) {
-            if self.has_pulled(node, detour.order, partition)
-                && lacking.binary_search(&partition).is_err()
-                && turn.store.cursor(source, partition) < Some(through)
-            {
-                turn.store
-                    .set_cursor(source, partition, through, detour.batch);
-            }
+        let Some(pulled) = self.pulled_for(node, detour.order) else {
+            return;
+        };
+        let mut passed =
+            pulled - &PartitionSet::from_iter(turn.store.put_off(node).map(|it| it.partition));
+        for (_, ahead) in turn
+            .store
+            .cursors(source, pulled)
+            .filter(|(it, _)| *it >= through)
+        {
+            passed -= &ahead;
         }
+        (turn.store).set_cursors(source, passed, through, detour.batch);
     }
-}
-
-fn partitions(turn: &Turn, forerunner: &Forerunner) -> Vec<Partition> {
-    let named = forerunner.partitions.partitions();
-    named.take_while(|it| turn.partitions.has(*it)).collect()
 }

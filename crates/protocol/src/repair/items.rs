@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::walk_items::{Answer, Query};
 use crate::message::Id;
+use crate::partition_set::PartitionSet;
 use crate::steps::Steps;
 use crate::store::{Commit, Digest, LargeRows, Parcel, RowId};
 
@@ -136,6 +137,18 @@ pub(crate) struct Release {
     pub except: Vec<RowId>,
     /// The life of the sender's disk, and a commit at which that had it all.
     pub disk: Option<(Id, Commit)>,
+}
+
+impl Release {
+    /// The notice's partitions, by [`Standing`].
+    pub(super) fn by_standing(&self, named: &PartitionSet) -> [PartitionSet; 3] {
+        let (mut sets, mut left) = (<[PartitionSet; 3]>::default(), named.iter());
+        for &(standing, count) in &self.standings {
+            sets[standing as usize].extend(left.by_ref().take(count.into()));
+        }
+        sets[Standing::Behind as usize].extend(left);
+        sets
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

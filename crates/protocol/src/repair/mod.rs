@@ -53,7 +53,9 @@ use crate::message::Id;
 use crate::pacing::links::on_channel;
 use crate::pacing::pacer::cost;
 use crate::pacing::{Links, Pacer};
+use crate::partition_set::PartitionSet;
 use crate::readiness::PartitionStates;
+use crate::steps::Steps;
 use crate::store::{Commit, Digest, Hold, RowId, Store, StoreUnavailable};
 use crate::timing::background::PULL_INTERVAL;
 use crate::{Counters, Map, Time};
@@ -102,6 +104,11 @@ impl Turn<'_> {
 
     fn is_keeper(&self, partition: Partition) -> bool {
         self.partitions.of(partition).is_owner || self.keeps(partition)
+    }
+
+    /// Those of a peer's list that exist.
+    fn set_of(&self, steps: &Steps) -> PartitionSet {
+        (steps.partitions().take_while(|it| self.partitions.has(*it))).collect()
     }
 
     fn stand_ins(&self, partition: Partition) -> SmallVec<[NodeId; 2]> {
@@ -160,7 +167,7 @@ pub(crate) struct Order {
     pub run: Id,
     /// Nor does one from a log that lacks this.
     pub commit: Option<Commit>,
-    pub partitions: Vec<Partition>,
+    pub partitions: PartitionSet,
 }
 
 enum Question {
@@ -270,12 +277,13 @@ impl Repair {
 
     /// Whether an order that ended in the last [`Self::advance`] brought all of a partition, but for the rows that are put off.
     pub fn has_pulled(&self, source: NodeId, order: Id, partition: Partition) -> bool {
-        let fulfilled = self
-            .peers
-            .get(&source)
-            .and_then(|it| it.puller.fulfilled.as_ref());
-        fulfilled
-            .is_some_and(|(id, pulled)| *id == order && pulled.binary_search(&partition).is_ok())
+        self.pulled_for(source, order)
+            .is_some_and(|it| it.contains(&partition))
+    }
+
+    fn pulled_for(&self, source: NodeId, order: Id) -> Option<&PartitionSet> {
+        let (id, pulled) = self.peers.get(&source)?.puller.fulfilled.as_ref()?;
+        (*id == order).then_some(pulled)
     }
 
     /// The peers that have something left to pull from this node, or it from them.
@@ -362,29 +370,35 @@ impl Repair {
         }
     }
 
-    /// A time such that `count` of a stray's owners have on disk every row that was here before it. `count` is given how many they are.
-    pub fn kept_before(&self, stray: Partition, count: impl Fn(usize) -> usize) -> Time {
-        (self.source.keepers(stray)).map_or(Time::default(), |(it, synced)| {
-            it.kept_before(synced, count)
-        })
+    /// A time such that most owners of each stray have on disk every row that was here before it. Call it straight after a beat.
+    pub fn handed_over_before(&self, partitions: &PartitionStates) -> Option<Time> {
+        self.source.handed_over_before(partitions)
     }
 
-    /// Whether [`Self::kept_before`] has just been brought up to date for every stray.
-    pub fn has_surveyed_at(&self, now: Time) -> bool {
-        self.source.has_surveyed_at(now)
-    }
-
-    /// Whether `node` has yet to confirm that its disk has what this one had of the partition in that batch.
-    pub fn is_awaited(&self, node: NodeId, partition: Partition, batch: u64) -> bool {
-        (self.source.keepers(partition)).is_none_or(|(it, _)| !it.is_kept_by(node, batch))
+    /// Whether `node` has confirmed that its disk has what this one had of the partition in that batch.
+    pub fn is_kept_by(
+        &self,
+        states: &PartitionStates,
+        node: NodeId,
+        partition: Partition,
+        batch: u64,
+    ) -> bool {
+        let kept = self
+            .source
+            .keepers(partition)
+            .and_then(|it| it.kept_at(node));
+        states.everywhere.extend(partition, kept) >= Some(batch)
     }
 
     /// The life of `node`'s disk, if it has confirmed that for each of these partitions and batches in that life.
-    pub fn run_that_has(&self, node: NodeId, batches: &Map<Partition, u64>) -> Option<Id> {
+    pub fn run_that_has(
+        &self,
+        states: &PartitionStates,
+        node: NodeId,
+        batches: &Map<Partition, u64>,
+    ) -> Option<Id> {
         let has = |(&partition, &batch): (&Partition, &u64)| {
-            // A later batch's changes have yet to be taken into account.
-            (self.source.keepers(partition))
-                .is_some_and(|(it, synced)| batch <= synced.batch && it.is_kept_by(node, batch))
+            self.is_kept_by(states, node, partition, batch)
         };
         self.source.run_of(node).filter(|_| batches.iter().all(has))
     }
@@ -395,9 +409,13 @@ impl Repair {
             .basis
             .is_some_and(|(_, members)| members == view.digest());
         let mut nodes = Vec::new();
-        for &stray in partitions.strays() {
-            match self.source.keepers(stray).filter(|_| is_current) {
-                Some((keepers, synced)) => nodes.extend(keepers.lacking(synced, time)),
+        for stray in partitions.strays().iter() {
+            match self
+                .source
+                .lacking(partitions, stray, time)
+                .filter(|_| is_current)
+            {
+                Some(lacking) => nodes.extend(lacking),
                 None => nodes.extend(view.ring().owners(stray).iter()),
             }
         }

@@ -15,6 +15,7 @@ use super::round::Round;
 use super::{Order, Turn};
 use crate::Time;
 use crate::message::Id;
+use crate::partition_set::PartitionSet;
 use crate::store::{LargeRows, RowId};
 use crate::timing::background::PULL_INTERVAL;
 
@@ -30,7 +31,7 @@ pub(super) struct Puller {
     pub last_reply: Time,
     orders: VecDeque<Order>,
     /// The last order to end, and the partitions that it brought.
-    pub fulfilled: Option<(Id, Vec<Partition>)>,
+    pub fulfilled: Option<(Id, PartitionSet)>,
     /// Notices and orders take turns.
     was_ordered: bool,
     round: Option<Round>,

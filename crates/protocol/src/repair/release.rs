@@ -1,6 +1,5 @@
 //! Letting go of the rows that all their keepers have, a chunk at a time.
 
-use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use cartwheel_disk::Urgency;
@@ -9,9 +8,8 @@ use cartwheel_ring::Partition;
 use super::Turn;
 use super::keepers::Keepers;
 use crate::pacing::pacer::cost;
-use crate::partition_map::PartitionMap;
-use crate::readiness::Reach;
-use crate::store::{HashRange, Hold, LOAD_BYTES, StoreUnavailable, read_all};
+use crate::partition_set::{Groups, PartitionSet};
+use crate::store::{HashRange, Hold, LOAD_BYTES, RowId, StoreUnavailable, read_all};
 
 const CHUNK_ROWS: usize = 256;
 /// A turn ends after this many rows. Beginning a chunk counts as eight.
@@ -20,7 +18,7 @@ const ROWS_PER_TURN: usize = 512;
 #[derive(Default)]
 pub(super) struct Releases {
     /// The partitions that are worth a pass.
-    pub queue: BTreeSet<Partition>,
+    pub queue: PartitionSet,
     last: Option<Partition>,
     pass: Option<Pass>,
 }
@@ -36,16 +34,11 @@ impl Releases {
         self.pass.is_none() && self.queue.is_empty()
     }
 
-    /// `shared` must have taken in the changes up to the batch `synced`.
-    pub fn advance(&mut self, turn: &mut Turn, shared: &PartitionMap<Keepers>, synced: u64) {
+    pub fn advance(&mut self, turn: &mut Turn, shared: &Groups<Keepers>) {
         let mut work = 0;
         while !self.is_idle() && work < ROWS_PER_TURN && turn.pacer.has_credit() {
             let pass = self.pass.get_or_insert_with(|| {
-                let later = self.queue.range(self.last.unwrap_or(Partition(0))..);
-                let mut in_turn = later
-                    .filter(|it| Some(**it) != self.last)
-                    .chain(&self.queue);
-                let partition = *in_turn.next().expect("it is not idle");
+                let partition = self.queue.next_after(self.last).expect("it is not idle");
                 self.queue.remove(&partition);
                 self.last = Some(partition);
                 let (from, hold) = (0, Hold::new(Urgency::Background));
@@ -61,13 +54,11 @@ impl Releases {
             let keepers = shared
                 .get(partition)
                 .filter(|it| it.may_release && are_here(it));
-            let (keepers, through) = match keepers.map(|it| (it, it.released())) {
-                Some((keepers, Reach::All)) => (keepers, synced),
-                Some((keepers, Reach::Through(batch))) => (keepers, batch),
-                _ => {
-                    self.pass = None;
-                    continue;
-                }
+            let through =
+                keepers.and_then(|it| turn.partitions.everywhere.extend(partition, it.released()));
+            let Some((keepers, through)) = keepers.zip(through) else {
+                self.pass = None;
+                continue;
             };
             let scanned = turn.store.rows_scanned();
             let Ok(next) = turn.attempt(&mut pass.hold, |turn| {
@@ -109,7 +100,8 @@ fn release_chunk(
     })?;
     turn.pacer.spend(cost::SCANNED * chunk.len() as i64);
     chunk.retain(|(digest, key)| {
-        turn.store.has_had_since(*digest, through) && !keepers.is_lacked(&turn.layout.hash_of(key))
+        let hash = turn.layout.hash_of(key);
+        turn.store.has_had_since(*digest, through) && !keepers.is_lacked(RowId { partition, hash })
     });
     if !chunk.is_empty() {
         give_up_copy(turn, partition);

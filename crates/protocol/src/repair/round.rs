@@ -3,7 +3,7 @@
 //! It reads the log a page at a time, fetches the rows that differ, and moves its cursors past the page. Hints for which it has no
 //! cursor are then listed, and fetched in the same way.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use cartwheel_disk::Urgency;
 use cartwheel_ring::Partition;
@@ -15,6 +15,7 @@ use super::line::Line;
 use super::{Order, Turn};
 use crate::Time;
 use crate::message::Id;
+use crate::partition_set::PartitionSet;
 use crate::readiness::Readiness;
 use crate::steps::Steps;
 use crate::store::{Commit, Hold, LargeRows, RowId, StoreUnavailable, by_commit};
@@ -31,13 +32,13 @@ pub(super) struct Round {
     /// For an order, the life of the source's disk, and a commit that its log must have.
     run: Option<Id>,
     commit: Option<Commit>,
-    named: Vec<Partition>,
-    hinted: Vec<Partition>,
+    named: PartitionSet,
+    hinted: PartitionSet,
     /// Each that this node keeps is in one of these four.
-    by_log: Vec<Partition>,
-    to_list: BTreeSet<Partition>,
+    by_log: PartitionSet,
+    to_list: PartitionSet,
     pub without_cursor: Vec<Partition>,
-    pub pulled: Vec<Partition>,
+    pub pulled: PartitionSet,
     /// Where the list of the first goes on, and the head of the log when that began.
     listed: Option<(u32, Option<Commit>)>,
     /// The batch that was filling when it began.
@@ -63,7 +64,7 @@ struct Page {
     is_last: bool,
     rest: Option<(Partition, u32)>,
     /// The partitions whose cursors the source did not know.
-    unknown: BTreeSet<Partition>,
+    unknown: PartitionSet,
     uncompared: Vec<Wanted>,
     hold: Hold,
     /// What differs near the head is usually a write that is still on its way to one end.
@@ -75,32 +76,27 @@ impl Round {
     /// Only a node that takes itself for a keeper, by the source's ring, pulls. Otherwise two groups could each confirm a
     /// partition to the other, and both let go.
     pub fn noticed(turn: &Turn, id: Id, notice: &Notice) -> Self {
-        let list =
-            |it: &Steps| Vec::from_iter(it.partitions().take_while(|it| turn.partitions.has(*it)));
-        let mut named = [&notice.owned, &notice.moving, &notice.hinted]
-            .map(list)
-            .concat();
-        named.sort();
-        let owners = named.iter().map(|it| turn.view.ring().owners(*it).digest());
+        let (mut named, hinted) = (turn.set_of(&notice.owned), turn.set_of(&notice.hinted));
+        named |= &turn.set_of(&notice.moving);
+        named |= &hinted;
+        let ring = turn.view.ring();
+        let owners = |it| ring.owners_of(ring.owner_set(it)).digest();
         let is_same_ring = notice.members == turn.view.digest()
-            || notice.owners == owners.fold(0, u32::wrapping_add);
-        let is_pulled = |it: &Partition| is_same_ring && turn.keeps(*it);
-        let by_log = named.iter().copied().filter(is_pulled).collect();
+            || notice.owners == named.iter().map(owners).fold(0, u32::wrapping_add);
+        let by_log = named.only(|it| is_same_ring && turn.keeps(it));
         Self {
             named,
-            hinted: list(&notice.hinted),
+            hinted,
             ..Self::new(turn, id, by_log)
         }
     }
 
-    pub fn ordered(turn: &Turn, mut order: Order) -> Self {
-        order
-            .partitions
-            .retain(|it| turn.partitions.of(*it).is_owner);
+    pub fn ordered(turn: &Turn, order: Order) -> Self {
+        let owned = order.partitions.only(|it| turn.partitions.of(it).is_owner);
         Self {
             run: Some(order.run),
             commit: order.commit,
-            ..Self::new(turn, order.id, order.partitions)
+            ..Self::new(turn, order.id, owned)
         }
     }
 
@@ -108,17 +104,17 @@ impl Round {
         self.run.is_some()
     }
 
-    fn new(turn: &Turn, id: Id, by_log: Vec<Partition>) -> Self {
+    fn new(turn: &Turn, id: Id, by_log: PartitionSet) -> Self {
         Self {
             id,
             run: None,
             commit: None,
-            named: Vec::new(),
-            hinted: Vec::new(),
+            named: PartitionSet::default(),
+            hinted: PartitionSet::default(),
             by_log,
-            to_list: BTreeSet::new(),
+            to_list: PartitionSet::default(),
             without_cursor: Vec::new(),
-            pulled: Vec::new(),
+            pulled: PartitionSet::default(),
             listed: None,
             since: turn.store.filling_batch(),
             is_behind: false,
@@ -154,26 +150,28 @@ impl Round {
                 false => self.pass_log(turn, line, &page),
             }
         }
-        // The rest takes time for each partition.
+
         let is_over = self.by_log.is_empty() && self.to_list.is_empty();
         if !matches!(self.stage, Stage::Ready)
             || (self.is_behind && !is_over && !(turn.pacer.has_credit() && line.may_ask(turn)))
         {
             return false;
         }
-        let cursor = |partition: Partition| turn.store.cursor(line.peer, partition);
-        for partition in self.by_log.extract_if(.., |it| cursor(*it).is_none()) {
+        let mut lacking = self.by_log.clone();
+        (turn.store.cursors(line.peer, &self.by_log)).for_each(|(_, it)| lacking -= &it);
+        self.by_log -= &lacking;
+        for partition in lacking.iter() {
             // Only an owner syncs trees, and only with a member.
             let can_sync =
                 turn.partitions.of(partition).is_owner && turn.view.is_present(line.peer);
-            match can_sync && self.hinted.binary_search(&partition).is_err() {
+            match can_sync && !self.hinted.contains(&partition) {
                 true => self.without_cursor.push(partition),
-                false => _ = self.to_list.insert(partition),
+                false => self.to_list.insert(partition),
             }
         }
         if self.by_log.is_empty() && self.to_list.is_empty() {
             turn.counters.pulls += u64::from(!self.pulled.is_empty());
-            self.pulled.sort();
+
             return true;
         }
         if turn.store.put_off(line.peer).count() < MAX_PUT_OFF {
@@ -192,16 +190,15 @@ impl Round {
         } as i64;
         let asked = if self.by_log.is_empty() {
             let list = List {
-                partitions: Steps::to(&Vec::from_iter(self.to_list.iter().copied())),
+                partitions: self.to_list.steps(),
                 from: self.listed.map_or(0, |(from, _)| from),
                 most_bytes,
             };
             line.ask(turn, set_aside, |id| RepairItem::List(id, list))
         } else {
-            let cursor = |it: &Partition| Some((*it, turn.store.cursor(line.peer, *it)?));
             let mut cursors = Vec::from_iter(self.commit.map(|it| (it, Steps::default())));
             if !is_for_goal {
-                cursors.extend(by_commit(self.by_log.iter().filter_map(cursor)));
+                cursors.extend(by_commit(turn.store.cursors(line.peer, &self.by_log)));
             }
             let pull = Pull {
                 cursors,
@@ -223,33 +220,43 @@ impl Round {
         if let Some(goal) = &mut self.goal {
             goal.note_fetched(&page.fetches.answered);
         }
-        self.by_log.retain(|&partition| {
-            let cursor = turn.store.cursor(line.peer, partition);
-            let Some((cursor, through)) = cursor
-                .zip(page.through)
-                .filter(|_| !page.unknown.contains(&partition))
-            else {
-                return true;
-            };
-            if cursor.place < through.place {
-                (turn.store).set_cursor(line.peer, partition, through, self.since);
+        let Some(through) = page.through else {
+            return;
+        };
+        let known = &self.by_log - &page.unknown;
+        for (cursor, partitions) in Vec::from_iter(turn.store.cursors(line.peer, &known)) {
+            if page.is_last {
+                self.pulled |= &partitions;
+                self.by_log -= &partitions;
             }
-            self.pulled.extend(page.is_last.then_some(partition));
-            !page.is_last
-        });
+            if cursor.place < through.place {
+                (turn.store).set_cursors(line.peer, partitions, through, self.since);
+            }
+        }
     }
 
     fn pass_list(&mut self, turn: &mut Turn, line: &Line, page: &Page) {
-        let mut began = self.listed.take().map_or(page.through, |(_, head)| head);
-        while let Some(&partition) = self.to_list.first() {
-            if let Some((rest, from)) = page.rest.filter(|(rest, _)| *rest <= partition) {
-                self.listed = (rest == partition).then_some((from, began));
-                return;
+        let (first, began) = (
+            self.to_list.first(),
+            self.listed.take().map_or(page.through, |(_, head)| head),
+        );
+        let head_of = |partition| {
+            if Some(partition) == first {
+                began
+            } else {
+                page.through
             }
-            if let Some(head) = std::mem::replace(&mut began, page.through) {
-                (turn.store).set_cursor(line.peer, partition, head, self.since);
-            }
-            self.pulled.extend(self.to_list.pop_first());
+        };
+        let done = (self.to_list).only(|it| page.rest.is_none_or(|(rest, _)| it < rest));
+        self.to_list -= &done;
+        self.pulled |= &done;
+        let rest = page
+            .rest
+            .filter(|(rest, _)| Some(*rest) == self.to_list.first());
+        self.listed = rest.map(|(rest, from)| (from, head_of(rest)));
+        for head in [began, page.through].into_iter().flatten() {
+            let partitions = done.only(|it| head_of(it) == Some(head));
+            (turn.store).set_cursors(line.peer, partitions, head, self.since);
         }
     }
 
@@ -275,21 +282,23 @@ impl Round {
         let goal = self.goal.as_ref().filter(|_| !self.by_log.is_empty());
         let is_last = news.is_last || goal.is_some_and(|it| it.is_reached_by(&news));
         let goal = goal.filter(|it| it.is_beyond(&news));
-        let mut unknown = BTreeSet::new();
+        let mut unknown = PartitionSet::default();
         for (commit, steps) in &news.unknown {
-            for partition in steps.partitions() {
-                unknown.insert(partition);
-                // Unless a sync has given another meanwhile.
-                if turn.store.cursor(line.peer, partition) == Some(*commit) {
-                    turn.counters.cursors_unknown +=
-                        u64::from(self.hinted.binary_search(&partition).is_err());
-                    turn.store.forget_cursor(line.peer, partition);
-                }
+            let named = turn.set_of(steps);
+            unknown |= &named;
+            // Unless a sync has given another meanwhile.
+            let stale = turn
+                .store
+                .cursors(line.peer, &named)
+                .find(|(it, _)| it == commit);
+            if let Some((_, stale)) = stale {
+                turn.counters.cursors_unknown += (&stale - &self.hinted).len() as u64;
+                turn.store.forget_cursors(line.peer, &stale);
             }
         }
         let mut uncompared = Vec::new();
         for (partition, rows) in news.changed {
-            if self.by_log.binary_search(&partition).is_ok() || self.to_list.contains(&partition) {
+            if self.by_log.contains(&partition) || self.to_list.contains(&partition) {
                 uncompared.extend(rows.into_iter().map(|(hash, digest)| Wanted {
                     row: RowId { partition, hash },
                     listed: Some(digest),
@@ -319,12 +328,12 @@ impl Round {
 
     pub fn release(&self, turn: &Turn, line: &Line) -> Release {
         let standing = |partition: &Partition| match turn.partitions.of(*partition) {
-            _ if self.pulled.binary_search(partition).is_err() => Standing::Behind,
+            _ if !self.pulled.contains(partition) => Standing::Behind,
             state if state.readiness < Readiness::Quorum => Standing::Kept,
             _ if turn.partitions.pairs.has_promised(*partition) => Standing::Kept,
             _ => Standing::KeptByVoter,
         };
-        let all = Vec::from_iter(self.named.iter().map(standing));
+        let all = Vec::from_iter(self.named.iter().map(|it| standing(&it)));
         let runs = all.chunk_by(|a, b| a == b);
         Release {
             standings: runs.map(|run| (run[0], run.len() as u16)).collect(),

@@ -3,11 +3,13 @@
 //! There is no queue of hints: they are rows on disk, in **strays**, the partitions that this node has and does not own. So
 //! they merge per key, cost no memory, never expire, and are found again after a restart.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cartwheel_channel::HANDFUL;
 use cartwheel_ring::{NodeId, Partition};
+use smallvec::SmallVec;
 
 use super::Turn;
 use super::items::{Forerunner, Notice, Release, RepairItem, Standing};
@@ -17,31 +19,28 @@ use super::release::Releases;
 use crate::Time;
 use crate::message::Id;
 use crate::partition_map::PartitionMap;
-use crate::readiness::{Ownership, Reach};
-use crate::steps::Steps;
+use crate::partition_set::{Groups, PartitionSet};
+use crate::readiness::{Ownership, PartitionStates};
 use crate::store::Commit;
 use crate::timing::background::{PULL_IF_LATE, PULL_INTERVAL, RETURN_SPREAD, TRIM_INTERVAL};
 
 /// After an overload every node may have hints for every other.
 const NOTICES_PER_BEAT: usize = 4;
-/// So many of a keeper's partitions are checked for the end of a promise.
-const PAIRED_PER_BEAT: usize = 256;
+
 /// The notice that was under way, one for what changed meanwhile, and one for what the end of a cut set off.
 const ROUNDS_TO_RETURN: u8 = 3;
 /// A keeper that has confirmed no hints for this long is told of a [forerunner](super::forerunners).
 const LEAD: Duration = PULL_INTERVAL.saturating_mul(3);
 /// A keeper that is down for a moment every few seconds, as behind a full link, would be put off for ever. So none is for longer than this.
 const LONGEST_PUT_OFF: Duration = Duration::from_secs(15);
-/// The pause after a survey of the strays, for each of them. In an outage, a node of a small cluster has thousands.
-const REST_PER_STRAY: Duration = Duration::from_micros(150);
 
 /// All of it is under one member list. So a node that has been an owner for a moment, and may have let another go of its rows,
 /// does not go on to drop its own.
 #[derive(Default)]
 pub(super) struct Source {
-    shared: PartitionMap<Keepers>,
-    /// Those of them that this node is to let go of.
-    to_drain: BTreeSet<Partition>,
+    shared: Groups<Keepers>,
+    /// Each stray has no row from before this.
+    since: PartitionMap<Time>,
     audiences: BTreeMap<NodeId, Audience>,
     /// The last state whose changes have been taken into account.
     synced: Option<Synced>,
@@ -57,12 +56,12 @@ pub(super) struct Source {
 #[derive(Default)]
 struct Audience {
     began: Time,
-    partitions: BTreeSet<Partition>,
+    partitions: PartitionSet,
     has_news: bool,
     /// It has been down while there was news, and is returning until it has answered so many more notices, or lacks nothing.
     rounds_to_return: u8,
     /// Those whose confirmation counts for nothing until this node is free of its promise. It is asked again then.
-    paired: VecDeque<Partition>,
+    paired: PartitionSet,
     rests_until: Time,
     /// How long its news has waited for a notice while it was not away.
     put_off: Duration,
@@ -77,7 +76,7 @@ struct Audience {
 
 /// The hints that a notice was for.
 struct Hints {
-    partitions: Vec<Partition>,
+    partitions: PartitionSet,
     head: Commit,
     at: Time,
 }
@@ -85,7 +84,7 @@ struct Hints {
 struct Sent {
     id: Id,
 
-    partitions: Vec<Partition>,
+    partitions: PartitionSet,
     synced: Synced,
     head: Option<Commit>,
     hints: Option<Hints>,
@@ -101,46 +100,56 @@ impl Source {
             ..Self::default()
         };
         turn.partitions.everywhere = Default::default();
-        for partition in turn.layout.all_partitions() {
-            if turn.partitions.of(partition).is_owner {
-                source.share(turn, partition);
-            }
-        }
+        let owned = turn
+            .layout
+            .all_partitions()
+            .filter(|it| turn.partitions.of(*it).is_owner);
+        source.share(turn, owned.collect());
         source.follow_strays(turn);
         source
     }
 
-    fn share(&mut self, turn: &mut Turn, partition: Partition) {
-        let mut keepers = Keepers::new(turn, partition, self.last_survey);
-        // A notice from before it was last drained may yet be answered.
-        keepers.note_change(None, self.synced.map_or(0, |it| it.batch));
-        for node in keepers.nodes() {
-            let audience = self.audiences.entry(node).or_insert_with(|| Audience {
-                began: turn.now,
-                ..Audience::default()
-            });
-            audience.partitions.insert(partition);
-            audience.note_news(turn.now);
+    fn share(&mut self, turn: &mut Turn, mut left: PartitionSet) {
+        let (ring, batch) = (turn.view.ring(), self.synced.map_or(0, |it| it.batch));
+        while let Some(first) = left.first() {
+            let keepers = Keepers::new(turn, first);
+            // Only stand-ins depend on more than the owners.
+            let alike = match turn.partitions.of(first).is_owner || turn.stand_ins(first).is_empty()
+            {
+                true => left.only(|it| ring.owner_set(it) == ring.owner_set(first)),
+                false => PartitionSet::of(first),
+            };
+            left -= &alike;
+            for partition in alike.iter() {
+                // A notice from before it was last drained may yet be answered.
+                turn.partitions.everywhere.note_change(partition, batch);
+                *self.since.get_or_insert_with(partition, Time::default) = self.last_survey;
+            }
+            for node in keepers.nodes() {
+                let audience = self.audiences.entry(node).or_insert_with(|| Audience {
+                    began: turn.now,
+                    ..Audience::default()
+                });
+                audience.partitions |= &alike;
+                audience.note_news(turn.now);
+            }
+            self.shared.insert(alike, keepers);
         }
-        publish(turn, partition, &keepers);
-        self.to_drain
-            .extend(keepers.may_release.then_some(partition));
-        self.shared.get_or_insert_with(partition, || keepers);
+        self.publish(turn);
     }
 
-    fn unshare(&mut self, partition: Partition) {
-        for node in self
-            .shared
-            .remove(partition)
-            .iter()
-            .flat_map(Keepers::nodes)
-        {
-            let audience = self.audiences.get_mut(&node).expect("each keeper has one");
-            audience.partitions.remove(&partition);
-            if audience.partitions.is_empty() {
-                self.audiences.remove(&node);
-            }
-        }
+    fn unshare(&mut self, turn: &mut Turn, partitions: &PartitionSet) {
+        self.shared.remove(partitions);
+        self.audiences.retain(|_, audience| {
+            audience.partitions -= partitions;
+            !audience.partitions.is_empty()
+        });
+        self.publish(turn);
+    }
+
+    fn publish(&self, turn: &mut Turn) {
+        turn.partitions.everywhere.reaches =
+            (self.shared).map(|it| [it.everywhere(), it.kept_by(turn.w - 1)]);
     }
 
     /// Takes in the batches that have been synced.
@@ -157,14 +166,12 @@ impl Source {
                 (reached.or(self.synced)).map_or(Time::default(), |it| it.before)
             }
         };
-        let last = self.synced.replace(Synced { batch, before });
-        for partition in turn.store.take_changed() {
-            if let Some(keepers) = self.shared.get_mut(partition) {
-                keepers.note_change(last, batch);
-                for node in keepers.nodes() {
-                    (self.audiences.entry(node)).and_modify(|it| it.note_news(turn.now));
-                }
-                publish(turn, partition, keepers);
+        self.synced = Some(Synced { batch, before });
+        let changed = turn.store.take_changed();
+        (changed.iter()).for_each(|it| turn.partitions.everywhere.note_change(it, batch));
+        for audience in self.audiences.values_mut() {
+            if !audience.has_news && audience.partitions.meets(&changed) {
+                audience.note_news(turn.now);
             }
         }
         turn.partitions.everywhere.synced = Some(batch);
@@ -178,11 +185,9 @@ impl Source {
             if audience.has_news && audience.notice.is_none() && !(turn.is_away)(*node) {
                 audience.put_off += passed;
             }
-            for _ in 0..audience.paired.len().min(PAIRED_PER_BEAT) {
-                let next = audience.paired.pop_front();
-                let kept = next.filter(|it| turn.partitions.pairs.has_promised(*it));
-                audience.has_news |= kept.is_none();
-                audience.paired.extend(kept);
+            let promised = turn.partitions.pairs.bound();
+            if !audience.paired.is_within(promised) {
+                (audience.has_news, audience.paired) = (true, &audience.paired & promised);
             }
             if (audience.has_news || audience.notice.is_some()) && (turn.is_down)(*node) {
                 audience.rounds_to_return = ROUNDS_TO_RETURN;
@@ -192,9 +197,7 @@ impl Source {
                 }
             }
         }
-        if turn.now - self.last_survey >= REST_PER_STRAY * turn.partitions.strays().len() as u32 {
-            self.follow_strays(turn);
-        }
+        self.follow_strays(turn);
         if turn.now >= self.next_trim {
             self.next_trim = turn.now + TRIM_INTERVAL;
             self.trim_log(turn);
@@ -202,28 +205,30 @@ impl Source {
     }
 
     fn follow_strays(&mut self, turn: &mut Turn) {
-        let strays = turn.partitions.strays();
-        for drained in Vec::from_iter(self.to_drain.difference(strays).copied()) {
-            self.to_drain.remove(&drained);
-            self.unshare(drained);
+        let strays = turn.partitions.strays().clone();
+        let drained = &self.shared.with(|it| it.may_release) - &strays;
+        if !drained.is_empty() {
+            self.unshare(turn, &drained);
         }
-        for partition in Vec::from_iter(strays.iter().copied()) {
-            match self.shared.get(partition) {
-                None => self.share(turn, partition),
-                Some(keepers) if keepers.everywhere() < Reach::All => {}
-                Some(keepers) if keepers.may_release => _ = self.releases.queue.insert(partition),
-                Some(keepers) if keepers.is_stand_in && turn.store.has_synced(partition) => {
-                    turn.partitions.mark_shared(partition, turn.store)
+        for (keepers, partitions) in self.shared.iter() {
+            let Some(batch) = keepers.everywhere().filter(|_| partitions.meets(&strays)) else {
+                continue;
+            };
+            let everywhere = &turn.partitions.everywhere;
+            let done = (partitions & &strays).only(|it| everywhere.is_all(it, Some(batch)));
+            if keepers.may_release {
+                self.releases.queue |= &done;
+            } else if keepers.is_stand_in {
+                for partition in done.only(|it| turn.store.has_synced(it)).iter() {
+                    turn.partitions.mark_shared(partition, turn.store);
                 }
-                Some(_) => {}
             }
         }
+        let new = &strays - &self.shared.with(|_| true);
+        if !new.is_empty() {
+            self.share(turn, new);
+        }
         self.last_survey = turn.now;
-    }
-
-    /// Whether every stray has just been looked at, and so has its [keepers](Self::keepers).
-    pub fn has_surveyed_at(&self, now: Time) -> bool {
-        self.last_survey == now
     }
 
     /// Drops the part of the log that all have pulled. A keeper that has had no news is made to move its cursors on.
@@ -240,18 +245,53 @@ impl Source {
 
     /// After [`Self::follow_disk`].
     pub fn release(&mut self, turn: &mut Turn) {
-        if let Some(synced) = self.synced {
-            self.releases.advance(turn, &self.shared, synced.batch);
-        }
+        self.releases.advance(turn, &self.shared);
     }
 
     pub fn is_releasing(&self) -> bool {
         !self.releases.is_idle()
     }
 
-    /// `None` for a stray that has come since the last survey.
-    pub fn keepers(&self, partition: Partition) -> Option<(&Keepers, Synced)> {
-        self.shared.get(partition).zip(self.synced)
+    /// `None` for a stray that has come since the last beat.
+    pub fn keepers(&self, partition: Partition) -> Option<&Keepers> {
+        self.shared.get(partition)
+    }
+
+    /// A time such that most owners of each stray have on disk every row that was here before it. Call it straight after a beat.
+    pub fn handed_over_before(&self, states: &PartitionStates) -> Option<Time> {
+        let Some(synced) = self.synced else {
+            return states.strays().first().map(|_| Time::default());
+        };
+        let groups = self
+            .shared
+            .iter()
+            .filter(|(_, it)| it.meets(states.strays()));
+        let of_group = |(keepers, partitions): (&Keepers, &PartitionSet)| {
+            let strays = partitions & states.strays();
+            let since = strays.iter().filter_map(|it| self.since.get(it)).min();
+            let has_all = |reach| strays.iter().all(|it| states.everywhere.is_all(it, reach));
+            let all = keepers.times(synced, since.copied().unwrap_or_default(), has_all);
+            let of_owners = all.filter_map(|(_, is_owner, time)| is_owner.then_some(time));
+            let mut times = SmallVec::<[Time; 6]>::from_iter(of_owners);
+            times.sort_unstable();
+            times
+                .get(times.len().saturating_sub(1) / 2)
+                .copied()
+                .unwrap_or_default()
+        };
+        groups.map(of_group).min()
+    }
+
+    /// The keepers that may lack a row of a stray which was here at some time. `None` as for [`Self::keepers`].
+    pub fn lacking(
+        &self,
+        states: &PartitionStates,
+        stray: Partition,
+        time: Time,
+    ) -> Option<impl Iterator<Item = NodeId>> {
+        let has_all = move |reach| states.everywhere.is_all(stray, reach);
+        let all = (self.keepers(stray)?).times(self.synced?, *self.since.get(stray)?, has_all);
+        Some(all.filter_map(move |(node, _, before)| (before <= time).then_some(node)))
     }
 
     /// The keepers that are due a notice. One that is late has enough to do, and writes are still on their way to it.
@@ -308,12 +348,14 @@ impl Source {
         }
         let ahead = self.audiences.iter().filter_map(|(&node, it)| {
             let (hints, disk) = it.confirmed.as_ref()?;
-            let shared = hints
-                .partitions
-                .iter()
-                .filter(|it| behind.partitions.contains(it));
-            (Some(hints.head) > behind.pulled)
-                .then(|| (Vec::from_iter(shared.copied()), node, *disk, hints.head))
+            (Some(hints.head) > behind.pulled).then(|| {
+                (
+                    &hints.partitions & &behind.partitions,
+                    node,
+                    *disk,
+                    hints.head,
+                )
+            })
         });
         let (shared, node, disk, through) =
             ahead.max_by_key(|(shared, .., through)| (shared.len(), *through))?;
@@ -321,7 +363,7 @@ impl Source {
             Box::new(Forerunner {
                 node,
                 disk,
-                partitions: Steps::to(&shared),
+                partitions: shared.steps(),
                 through,
             })
         })
@@ -342,30 +384,24 @@ impl Source {
             return;
         };
         audience.put_off = Duration::ZERO;
-        let (mut owned, mut moving, mut hinted, mut owners) = (vec![], vec![], vec![], 0_u32);
         // The log of an owner that is moving in lists every row. Once it has them all, its tree says so in one hash.
-        let is_named = |it: &Partition| {
-            let state = turn.partitions.of(*it);
-            !state.is_owner || state.has_moved_in()
-        };
-        let partitions = Vec::from_iter(audience.partitions.iter().copied().filter(is_named));
+        let state = |it| turn.partitions.of(it);
+        let partitions =
+            (audience.partitions).only(|it| !state(it).is_owner || state(it).has_moved_in());
         if partitions.is_empty() {
             audience.rests_until = turn.now + PULL_INTERVAL;
             return;
         }
-        for &partition in &partitions {
-            let keepers = self.shared.get(partition).expect("it has an audience");
-            owners = owners.wrapping_add(keepers.owners);
-            match turn.partitions.of(partition) {
-                state if state.is_owner => owned.push(partition),
-                state if state.ownership == Ownership::Releasing => moving.push(partition),
-                _ => hinted.push(partition),
-            }
-        }
+        let owned = partitions.only(|it| state(it).is_owner);
+        let moving = (&partitions - &owned).only(|it| state(it).ownership == Ownership::Releasing);
+        let hinted = &(&partitions - &owned) - &moving;
+        let owners = (self.shared.iter())
+            .map(|(keepers, it)| keepers.owners.wrapping_mul((it & &partitions).len() as u32))
+            .fold(0, u32::wrapping_add);
         let notice = Notice {
-            owned: Steps::to(&owned),
-            moving: Steps::to(&moving),
-            hinted: Steps::to(&hinted),
+            owned: owned.steps(),
+            moving: moving.steps(),
+            hinted: hinted.steps(),
             is_ditto: false,
             members: turn.view.digest(),
             owners,
@@ -400,43 +436,45 @@ impl Source {
         };
 
         audience.run = release.disk.map(|(run, _)| run);
-        let standings = (release.standings.iter())
-            .flat_map(|(standing, count)| std::iter::repeat_n(*standing, (*count).into()))
-            .chain(std::iter::repeat(Standing::Behind));
-        let mut named = standings.clone().take(sent.partitions.len());
-        if named.all(|it| it != Standing::Behind) {
+        let [behind, mut kept, mut by_voter] = release.by_standing(&sent.partitions);
+        if behind.is_empty() {
             audience.pulled = sent.head;
             audience.confirmed = sent
                 .hints
                 .zip(release.disk)
                 .filter(|_| release.except.is_empty());
         }
-        let mut except = BTreeMap::<_, Vec<_>>::new();
-        (release.except.iter())
-            .for_each(|it| except.entry(it.partition).or_default().push(it.hash));
-        (audience.paired).retain(|it| sent.partitions.binary_search(it).is_err());
-        for (partition, standing) in sent.partitions.into_iter().zip(standings) {
-            let Some(keepers) = self.shared.get_mut(partition) else {
-                continue;
-            };
-            let has_promised = turn.partitions.pairs.has_promised(partition);
-            let standing = match standing {
-                Standing::KeptByVoter if has_promised => Standing::Kept,
-                standing => standing,
-            };
-            let (before, except) = (keepers.released(), except.remove(&partition));
-            let is_paired = standing == Standing::Kept && except.is_none() && has_promised;
-            audience.paired.extend(is_paired.then_some(partition));
-            audience.has_news |=
-                !keepers.confirm(peer, sent.synced, standing, except.unwrap_or_default())
-                    && !is_paired;
-            publish(turn, partition, keepers);
-            if keepers.may_release && keepers.released() > before {
-                self.releases.queue.insert(partition);
+        let promised = turn.partitions.pairs.bound();
+        kept |= &(&by_voter & promised);
+        by_voter -= promised;
+        let excepted = PartitionSet::from_iter(release.except.iter().map(|it| it.partition));
+        let paired = &(&kept & promised) - &excepted;
+        audience.paired -= &sent.partitions;
+        audience.paired |= &paired;
+        let except = Arc::<[_]>::from(&release.except[..]);
+        let standings = [
+            (behind, Standing::Behind),
+            (kept, Standing::Kept),
+            (by_voter, Standing::KeptByVoter),
+        ];
+        for (all, standing) in standings {
+            for (partitions, except) in
+                [(&all - &excepted, None), (&all & &excepted, Some(&except))]
+            {
+                self.shared.update(&partitions, |keepers, group| {
+                    let before = keepers.released();
+                    let whole = keepers.confirm(peer, sent.synced, standing, except.cloned());
+                    let is_all = |it| turn.partitions.everywhere.is_all(it, whole);
+                    audience.has_news = audience.has_news || !(group - &paired).iter().all(is_all);
+                    if keepers.may_release && keepers.released() > before {
+                        self.releases.queue |= group;
+                    }
+                });
             }
         }
         audience.rounds_to_return =
             audience.rounds_to_return.saturating_sub(1) * u8::from(audience.has_news);
+        self.publish(turn);
     }
 
     /// The peer may be on another disk now.
@@ -446,11 +484,8 @@ impl Source {
         };
         (audience.has_news, audience.notice) = (true, None);
         audience.confirmed = None;
-        for &partition in &audience.partitions {
-            let keepers = self.shared.get_mut(partition).expect("it has an audience");
-            keepers.distrust(peer);
-            publish(turn, partition, keepers);
-        }
+        (self.shared).update(&audience.partitions, |keepers, _| keepers.distrust(peer));
+        self.publish(turn);
     }
 }
 
@@ -461,8 +496,4 @@ impl Audience {
             self.rests_until = self.rests_until.max(now + PULL_INTERVAL / 4);
         }
     }
-}
-
-fn publish(turn: &mut Turn, partition: Partition, keepers: &Keepers) {
-    (turn.partitions.everywhere).set(partition, keepers.everywhere(), keepers.kept_by(turn.w - 1));
 }

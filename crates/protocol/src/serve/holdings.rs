@@ -389,7 +389,7 @@ impl Holdings {
     /// Sends the state to the members that lack it. Call it as a turn ends, so that all its changes go together.
     pub fn announce(&mut self, turn: &mut Turn) {
         if turn.peers.take_oversight() {
-            for partition in turn.partitions.strays().clone() {
+            for partition in turn.partitions.strays().clone().iter() {
                 if turn.partitions.of(partition).ownership == Ownership::Releasing {
                     turn.peers.doubt_company();
                     self.hold(turn, partition, None, Audience::Everybody);

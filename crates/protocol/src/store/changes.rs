@@ -14,7 +14,6 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use bytes::BufMut;
@@ -24,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Digest, Store, StoreUnavailable, layout};
 use crate::Map;
+use crate::partition_set::PartitionSet;
 
 /// A larger batch makes several commits, so that a page of the log can be small.
 const CHANGES_PER_COMMIT: usize = 64;
@@ -88,7 +88,7 @@ pub(super) struct ChangeLog {
     filling: Vec<(RowId, Digest)>,
     in_flight: Vec<(RowId, Digest)>,
     in_flight_from: u64,
-    changed: BTreeSet<Partition>,
+    changed: PartitionSet,
     /// The digests that rows have lately had, in two generations, each with its batch.
     recent: [Map<Digest, u64>; 2],
     /// The batches in which each of those began, unless nothing came before it.
@@ -315,7 +315,7 @@ impl Store {
     }
 
     /// The partitions in which changes have reached the disk since the last call.
-    pub fn take_changed(&mut self) -> BTreeSet<Partition> {
+    pub fn take_changed(&mut self) -> PartitionSet {
         std::mem::take(&mut self.changes.changed)
     }
 

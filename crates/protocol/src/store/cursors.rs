@@ -9,13 +9,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use cartwheel_ring::{NodeId, Partition};
 
 use super::{Commit, RowId, Store, StoreUnavailable, layout};
-use crate::Map;
+use crate::partition_map::PartitionMap;
+use crate::partition_set::{Groups, PartitionSet};
 use crate::steps::Steps;
 
 /// Those in one peer's log.
 #[derive(Default)]
 struct OfPeer {
-    commits: BTreeMap<Partition, Commit>,
+    commits: Groups<Commit>,
     /// The rows that they leave out, since no other row is to wait for these.
     put_off: BTreeSet<RowId>,
 }
@@ -25,40 +26,44 @@ pub(super) struct Cursors {
     peers: BTreeMap<NodeId, OfPeer>,
     unstored: BTreeSet<NodeId>,
     /// The last batch that dropped rows of each partition.
-    dropped_in: Map<Partition, u64>,
+    dropped_in: PartitionMap<u64>,
+    last_drop: Option<u64>,
 }
 
 impl Cursors {
     /// Whether no row has been dropped in that batch or a later one.
     pub fn has_kept_all(&self, partition: Partition, since: u64) -> bool {
-        self.dropped_in.get(&partition) < Some(&since)
+        self.last_drop < Some(since) || self.dropped_in.get(partition) < Some(&since)
     }
 
     pub fn note_drop(&mut self, partition: Partition, batch: u64) {
-        if self.dropped_in.insert(partition, batch) == Some(batch) {
+        if self.dropped_in.get(partition) == Some(&batch) {
             return;
         }
+        *self.dropped_in.get_or_insert_with(partition, || batch) = batch;
+        self.last_drop = Some(batch);
+        let dropped = PartitionSet::of(partition);
         for (peer, cursors) in &mut self.peers {
-            (self.unstored).extend(cursors.forget(partition).then_some(*peer));
+            (self.unstored).extend(cursors.forget(&dropped).then_some(*peer));
         }
     }
 }
 
 impl OfPeer {
-    fn forget(&mut self, partition: Partition) -> bool {
+    fn forget(&mut self, partitions: &PartitionSet) -> bool {
         let put_off = self.put_off.len();
-        self.put_off.retain(|row| row.partition != partition);
-        self.commits.remove(&partition).is_some() || self.put_off.len() < put_off
+        (self.put_off).retain(|row| !partitions.contains(&row.partition));
+        !self.commits.remove(partitions).is_empty() || self.put_off.len() < put_off
     }
 }
 
-/// Cursors as they are stored and sent. Nearly all that are in one log are the same. They must come sorted by partition.
+/// Cursors as they are stored and sent, the latest last.
 pub(crate) fn by_commit(
-    cursors: impl Iterator<Item = (Partition, Commit)>,
+    cursors: impl Iterator<Item = (Commit, PartitionSet)>,
 ) -> Vec<(Commit, Steps)> {
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    cursors.for_each(|(partition, commit)| groups.entry(commit).or_default().push(partition));
-    Vec::from_iter(groups.iter().map(|(it, all)| (*it, Steps::to(all))))
+    let mut all = Vec::from_iter(cursors.map(|(commit, it)| (commit, it.steps())));
+    all.sort_unstable_by_key(|(commit, _)| *commit);
+    all
 }
 
 impl Store {
@@ -74,9 +79,9 @@ impl Store {
             let peer = NodeId(u64::from_be_bytes(*entry.last_chunk()?));
             let (groups, put_off): (Vec<(Commit, Steps)>, BTreeSet<RowId>) =
                 postcard::from_bytes(value).ok()?;
-            let mut commits = BTreeMap::new();
+            let mut commits = Groups::default();
             for (commit, steps) in groups {
-                commits.extend(steps.partitions().take_while(exists).map(|it| (it, commit)));
+                commits.insert(steps.partitions().take_while(exists).collect(), commit);
             }
             (put_off.iter().all(|row| exists(&row.partition)))
                 .then(|| _ = self.cursors.peers.insert(peer, OfPeer { commits, put_off }))
@@ -85,9 +90,10 @@ impl Store {
 
     pub(super) fn store_cursors(&mut self) {
         for peer in std::mem::take(&mut self.cursors.unstored) {
-            let is_needed = |it: &&OfPeer| !it.commits.is_empty() || !it.put_off.is_empty();
+            let is_needed =
+                |it: &&OfPeer| it.commits.iter().next().is_some() || !it.put_off.is_empty();
             let value = self.cursors.peers.get(&peer).filter(is_needed).map(|it| {
-                let groups = by_commit(it.commits.iter().map(|(it, commit)| (*it, *commit)));
+                let groups = by_commit(it.commits.iter().map(|(it, all)| (*it, all.clone())));
                 postcard::to_stdvec(&(groups, &it.put_off)).expect("it can be written to memory")
             });
             if value.is_none() {
@@ -106,7 +112,23 @@ impl Store {
 
     pub fn cursor(&self, peer: NodeId, partition: Partition) -> Option<Commit> {
         let cursors = self.cursors.peers.get(&peer)?;
-        cursors.commits.get(&partition).copied()
+        cursors.commits.get(partition).copied()
+    }
+
+    /// Those that some partitions have, each with the partitions that have it.
+    pub fn cursors(
+        &self,
+        peer: NodeId,
+        of: &PartitionSet,
+    ) -> impl Iterator<Item = (Commit, PartitionSet)> {
+        let all = self
+            .cursors
+            .peers
+            .get(&peer)
+            .into_iter()
+            .flat_map(|it| it.commits.iter());
+        all.filter(|(_, it)| it.meets(of))
+            .map(move |(commit, it)| (*commit, it & of))
     }
 
     /// The batch that takes the next change.
@@ -116,15 +138,28 @@ impl Store {
 
     /// This node has had each row that `peer` had at `commit`, at some time since the batch `since` was filling.
     pub fn set_cursor(&mut self, peer: NodeId, partition: Partition, commit: Commit, since: u64) {
-        if self.cursors.has_kept_all(partition, since) {
-            self.change_cursors(peer, |it| {
-                it.commits.insert(partition, commit) != Some(commit)
-            });
-        }
+        self.set_cursors(peer, PartitionSet::of(partition), commit, since);
     }
 
-    pub fn forget_cursor(&mut self, peer: NodeId, partition: Partition) {
-        self.change_cursors(peer, |it| it.forget(partition));
+    pub fn set_cursors(
+        &mut self,
+        peer: NodeId,
+        mut partitions: PartitionSet,
+        commit: Commit,
+        since: u64,
+    ) {
+        if self.cursors.last_drop >= Some(since) {
+            partitions = partitions.only(|it| self.cursors.has_kept_all(it, since));
+        }
+        self.change_cursors(peer, |it| {
+            let is_news = !partitions.is_within(&it.commits.with(|it| *it == commit));
+            it.commits.insert(partitions, commit);
+            is_news
+        });
+    }
+
+    pub fn forget_cursors(&mut self, peer: NodeId, partitions: &PartitionSet) {
+        self.change_cursors(peer, |it| it.forget(partitions));
     }
 
     pub fn retain_cursors(&mut self, is_kept: impl Fn(NodeId) -> bool) {
