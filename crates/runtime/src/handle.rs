@@ -1,9 +1,7 @@
 //! How everything else in the process reaches the node.
 
-use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,11 +12,10 @@ use cartwheel_transport::Control;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::barrier::{Barrier, CutJob, PendingCut};
+use crate::door::{Door, Doorkeeper, Room, Stopped};
 use crate::meter::Meter;
 use crate::{ClusterFile, ContextKeys, Level, clock};
 
-/// When the node is backlogged this many requests wait for it, and then their senders do.
-const MAX_WAITING_REQUESTS: usize = 1024;
 const MAX_WAITING_ERRANDS: usize = 1024;
 /// Further asides are dropped.
 const MAX_WAITING_ASIDES: usize = 1024;
@@ -33,7 +30,7 @@ pub const REJECTED: &str = "a peer is listening, but none on another machine tal
 pub struct Handle(Arc<Shared>);
 
 struct Shared {
-    requests: mpsc::Sender<Submitted>,
+    door: Arc<Door>,
     errands: mpsc::Sender<Errand>,
     asides: Mutex<[Option<mpsc::Receiver<Aside>>; 3]>,
     stopping: watch::Sender<bool>,
@@ -63,24 +60,6 @@ pub enum Topic {
     Proxies,
 }
 
-pub(crate) type Submitted = (Request, Client);
-
-/// Someone who waits for a reply.
-pub(crate) struct Client {
-    pub reply: oneshot::Sender<Reply>,
-    /// From before the request queued for the node, so that a backlog shows in the latency.
-    pub since: Time,
-    pub is_write: bool,
-}
-
-impl Client {
-    /// Whether it has gone while its request had to wait at the door. One that sends and closes at once is still served.
-    pub fn has_given_up(&self, now: Time) -> bool {
-        const WAIT: Duration = Duration::from_millis(100);
-        now - self.since >= WAIT && self.reply.is_closed()
-    }
-}
-
 type Work = dyn FnOnce(&mut Node, Time) + Send;
 
 pub(crate) enum Errand {
@@ -92,51 +71,10 @@ pub(crate) enum Errand {
 
 /// The driver's ends of a handle's channels.
 pub(crate) struct Mailbox {
-    pub requests: mpsc::Receiver<Submitted>,
+    pub door: Doorkeeper,
     pub errands: mpsc::Receiver<Errand>,
     /// By [`Topic`].
     pub asides: [mpsc::Sender<Aside>; 3],
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[error("this node is shutting down; try another")]
-pub struct Stopped;
-
-pub struct Room<'a>(mpsc::Permit<'a, Submitted>);
-
-impl Room<'_> {
-    pub fn submit(self, request: Request) -> Pending {
-        self.submit_as_of(clock::now(), request)
-    }
-
-    /// `since` is when the request began to wait for room.
-    pub fn submit_as_of(self, since: Time, mut request: Request) -> Pending {
-        if let Request::Write(write) = &mut request
-            && write.assigns()
-            && write.timestamp.0 == 0
-        {
-            write.timestamp = clock::timestamp();
-        }
-        let (reply, pending) = oneshot::channel();
-        let client = Client {
-            reply,
-            since,
-            is_write: matches!(request, Request::Write(_)),
-        };
-        self.0.send((request, client));
-        Pending(pending)
-    }
-}
-
-/// The reply to a request that has been submitted. If this is dropped, a request that has to wait may be given up.
-pub struct Pending(oneshot::Receiver<Reply>);
-
-impl Future for Pending {
-    type Output = Result<Reply, Stopped>;
-
-    fn poll(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Self::Output> {
-        Pin::new(&mut self.0).poll(cx).map_err(|_| Stopped)
-    }
 }
 
 impl Handle {
@@ -147,12 +85,12 @@ impl Handle {
         peers: Control,
         pauses: PauseDetector,
     ) -> (Self, Mailbox) {
-        let (to_requests, requests) = mpsc::channel(MAX_WAITING_REQUESTS);
+        let (door, keeper) = Door::open();
         let (to_errands, errands) = mpsc::channel(MAX_WAITING_ERRANDS);
         let [admin, feed, proxies] = [(); 3].map(|()| mpsc::channel(MAX_WAITING_ASIDES));
         let asides = [admin.0, feed.0, proxies.0];
         let shared = Shared {
-            requests: to_requests,
+            door,
             errands: to_errands,
             asides: Mutex::new([Some(admin.1), Some(feed.1), Some(proxies.1)]),
             stopping: watch::Sender::new(false),
@@ -171,7 +109,7 @@ impl Handle {
         (
             Self(Arc::new(shared)),
             Mailbox {
-                requests,
+                door: keeper,
                 errands,
                 asides,
             },
@@ -180,25 +118,18 @@ impl Handle {
 
     /// Room for one request, if there is some now and nobody is waiting for it.
     pub fn room(&self) -> Option<Room<'_>> {
-        self.0.requests.try_reserve().ok().map(Room)
+        self.0.door.room()
     }
 
     /// Waits, in turn, until there is room for so many requests. None if the node has stopped.
     pub async fn rooms(&self, count: usize) -> Vec<Room<'_>> {
-        self.0
-            .requests
-            .reserve_many(count)
-            .await
-            .into_iter()
-            .flatten()
-            .map(Room)
-            .collect()
+        self.0.door.rooms(count).await
     }
 
     /// Waits, in turn, until there is room for the request, and then for its reply.
     pub async fn call(&self, request: Request) -> Result<Reply, Stopped> {
         let since = clock::now();
-        let room = Room(self.0.requests.reserve().await.or(Err(Stopped))?);
+        let room = self.rooms(1).await.pop().ok_or(Stopped)?;
         room.submit_as_of(since, request).await
     }
 
@@ -243,7 +174,7 @@ impl Handle {
 
     /// How many requests wait for the node to take them on. Beyond a bound their senders wait instead.
     pub fn waiting_requests(&self) -> usize {
-        MAX_WAITING_REQUESTS - self.0.requests.capacity()
+        self.0.door.waiting_requests()
     }
 
     /// N, which changes with the data centers.
@@ -343,26 +274,5 @@ impl Handle {
 
     pub fn peers(&self) -> &Control {
         &self.0.peers
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_request_is_dropped_at_the_door_only_if_it_has_waited_and_its_client_has_gone() {
-        let ((reply, pending), since) = (oneshot::channel(), Time::default());
-        let (client, later) = (
-            Client {
-                reply,
-                since,
-                is_write: true,
-            },
-            since + Duration::from_secs(1),
-        );
-        assert!(!client.has_given_up(later));
-        drop(pending);
-        assert!(client.has_given_up(later) && !client.has_given_up(since));
     }
 }

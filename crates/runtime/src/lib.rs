@@ -11,6 +11,7 @@ mod cluster_file;
 mod context_keys;
 mod directory;
 mod disk;
+mod door;
 mod driver;
 mod endpoint;
 mod entropy;
@@ -40,10 +41,11 @@ pub use cartwheel_transport::{
 pub use cluster_file::{ClusterFile, ClusterFileError, Secret, check_name};
 pub use context_keys::ContextKeys;
 pub use disk::Scrub;
+pub use door::{Pending, Room, Stopped};
 pub use driver::{Driver, Parts};
 pub use endpoint::Endpoint;
 pub use founding::FoundingNote;
-pub use handle::{Aside, Handle, Pending, REJECTED, Room, Stopped, Topic};
+pub use handle::{Aside, Handle, REJECTED, Topic};
 pub use key_files::{
     KeyFileError, create_credential_file, load_admission_key, load_credential_file,
 };
