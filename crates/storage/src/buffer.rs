@@ -18,6 +18,7 @@ use crate::key_order::{KeyOrder, Span};
 
 /// What the table and the order spend on an entry, their spare room included.
 const ENTRY_BYTES: usize = 60;
+const MAX_SPARE_BYTES: usize = 16 << 10;
 
 /// An [`Edit`] that borrows its bytes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -25,6 +26,17 @@ pub enum Change<'a> {
     Put { key: &'a [u8], value: &'a [u8] },
     Delete { key: &'a [u8] },
     DeleteRange { from: &'a [u8], until: &'a [u8] },
+}
+
+impl<'a> Change<'a> {
+    /// The first that it concerns.
+    fn key(self) -> &'a [u8] {
+        match self {
+            Self::Put { key, .. } | Self::Delete { key } | Self::DeleteRange { from: key, .. } => {
+                key
+            }
+        }
+    }
 }
 
 impl<'a> From<&'a Edit> for Change<'a> {
@@ -107,6 +119,10 @@ impl Slot {
     }
 }
 
+fn spare_for(value: &[u8]) -> usize {
+    (value.len() / 4).min(MAX_SPARE_BYTES)
+}
+
 /// The table takes some bits from each end of a hash.
 fn widen(hash: u32) -> u64 {
     u64::from(hash) << 32 | u64::from(hash)
@@ -129,7 +145,7 @@ impl Buffer {
             entries += 1;
             bytes += Slot::BYTES
                 + match change {
-                    Change::Put { key, value } => key.len() + value.len(),
+                    Change::Put { key, value } => key.len() + value.len() + spare_for(value),
                     Change::Delete { key } => key.len(),
                     Change::DeleteRange { .. } => 0,
                 };
@@ -158,9 +174,26 @@ impl Buffer {
     }
 
     pub fn apply(&mut self, change: Change<'_>) {
+        self.apply_hashed(change, self.hash(change.key()));
+    }
+
+    /// Gives each change's hash, and brings its entry into the processor's caches. With nothing else between them, the fetches
+    /// from main memory overlap, where [`Self::apply`] would wait for each in turn.
+    pub fn prepare<'a>(&self, changes: impl Iterator<Item = Change<'a>>) -> Vec<u32> {
+        let hashes = Vec::from_iter(changes.map(|it| self.hash(it.key())));
+        let find = |hash: &u32| Some(self.entries.find(widen(*hash), |it| it.hash == *hash)?.key);
+        let keys = Vec::from_iter(hashes.iter().filter_map(find));
+        let places = Vec::from_iter(keys.iter().map(|key| Slot::read(*key, &self.bytes).start));
+        let values = places.iter().filter_map(|start| self.bytes.get(*start));
+        std::hint::black_box(values.fold(0, |all, it| all ^ it));
+        hashes
+    }
+
+    /// `hash` is what [`Self::prepare`] gave.
+    pub fn apply_hashed(&mut self, change: Change<'_>, hash: u32) {
         match change {
-            Change::Put { key, value } => self.set(key, Some(value)),
-            Change::Delete { key } => self.set(key, None),
+            Change::Put { key, value } => self.set(key, hash, Some(value)),
+            Change::Delete { key } => self.set(key, hash, None),
             Change::DeleteRange { from, until } if from < until => self.delete_range(from..until),
             Change::DeleteRange { .. } => {}
         }
@@ -170,8 +203,7 @@ impl Buffer {
         self.hasher.hash_one(key) as u32
     }
 
-    fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
-        let hash = self.hash(key);
+    fn set(&mut self, key: &[u8], hash: u32, value: Option<&[u8]>) {
         let Self {
             entries,
             order,
@@ -180,7 +212,7 @@ impl Buffer {
         } = self;
         let entry = entries.entry(
             widen(hash),
-            |entry| entry.key.of(bytes) == key,
+            |entry| entry.hash == hash && entry.key.of(bytes) == key,
             |entry| widen(entry.hash),
         );
         let entry = entry.or_insert_with(|| {
@@ -202,8 +234,11 @@ impl Buffer {
             if length <= slot.room {
                 bytes[slot.start..][..value.len()].copy_from_slice(value);
             } else {
-                (slot.start, slot.room) = (bytes.len(), length);
+                // A value that has outgrown its place will do so again, and each place that it leaves fills the buffer.
+                let spare = if slot.room == 0 { 0 } else { spare_for(value) };
+                (slot.start, slot.room) = (bytes.len(), length.saturating_add(spare as u32));
                 bytes.extend_from_slice(value);
+                bytes.resize(bytes.len() + spare, 0);
             }
             slot.state = State::Put { length };
         }

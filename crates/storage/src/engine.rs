@@ -231,17 +231,18 @@ impl Engine {
         self.log_bytes.store(writer.log.bytes(), Relaxed);
 
         // The node's thread waits for this lock, so the buffer is moved, and its old memory freed, outside it.
-        let mut spare = self
-            .layers
-            .buffers
-            .read()
-            .filling
-            .with_room_for(changes.clone());
+        let buffers = self.layers.buffers.read();
+        let mut spare = buffers.filling.with_room_for(changes.clone());
+        let hashes = spare
+            .as_ref()
+            .unwrap_or(&buffers.filling)
+            .prepare(changes.clone());
+        drop(buffers);
         let mut buffers = self.layers.buffers.write();
         if let Some(larger) = &mut spare {
             mem::swap(&mut buffers.filling, larger);
         }
-        changes.for_each(|change| buffers.filling.apply(change));
+        (changes.zip(hashes)).for_each(|(change, hash)| buffers.filling.apply_hashed(change, hash));
         buffers.committed_bytes += (writer.log.bytes_since_switch() - start) as u64;
         buffers.stalled_commits += u64::from(stalled);
         Ok(())
