@@ -6,6 +6,7 @@
 //! Writes and lookups go through a hash table, because a walk down a tree of this size misses the processor's
 //! caches at every level. Scans and flushes need the keys in order, which [`KeyOrder`] gives them.
 
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::ops::{ControlFlow, Range};
 
@@ -15,6 +16,7 @@ use hashbrown::HashTable;
 use rangemap::RangeSet;
 
 use crate::key_order::{KeyOrder, Span};
+use crate::patch;
 
 /// What the table and the order spend on an entry, their spare room included.
 const ENTRY_BYTES: usize = 60;
@@ -30,7 +32,7 @@ pub enum Change<'a> {
 
 impl<'a> Change<'a> {
     /// The first that it concerns.
-    fn key(self) -> &'a [u8] {
+    pub fn key(self) -> &'a [u8] {
         match self {
             Self::Put { key, .. } | Self::Delete { key } | Self::DeleteRange { from: key, .. } => {
                 key
@@ -175,6 +177,25 @@ impl Buffer {
 
     pub fn apply(&mut self, change: Change<'_>) {
         self.apply_hashed(change, self.hash(change.key()));
+    }
+
+    /// For those of a commit's changes, by their places, that replace a long value here with one that is much like it.
+    pub fn patches<'a>(
+        &self,
+        changes: impl Iterator<Item = Change<'a>> + Clone,
+    ) -> BTreeMap<usize, Vec<u8>> {
+        let patch = |(place, change)| {
+            let Change::Put { key, value } = change else {
+                return None;
+            };
+            let old = (value.len() >= patch::SHORTEST_PATCHED).then(|| self.get(key))???;
+            let is_changed = changes.clone().take(place).any(|it| match it {
+                Change::DeleteRange { from, until } => (from..until).contains(&key),
+                _ => it.key() == key,
+            });
+            Some((place, patch::between(old, value).filter(|_| !is_changed)?))
+        };
+        changes.clone().enumerate().filter_map(patch).collect()
     }
 
     /// Gives each change's hash, and brings its entry into the processor's caches. With nothing else between them, the fetches

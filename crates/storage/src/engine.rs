@@ -3,7 +3,7 @@
 //! A read sees three layers: the buffer that is filling, the one being flushed, and the tables.
 //! Each buffer has its own file of the log. If one fills before the last is flushed, commits wait.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::mem;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -18,13 +18,14 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use crate::buffer::{Buffer, Change, Scanned};
 use crate::directory::{FORMATS, Formats};
 use crate::files::{build_folder, failed};
-use crate::log::{Contents, Log};
+use crate::log::{Contents, Log, Logged};
 use crate::sectors::BadSectors;
 use crate::tables::{MARK_KEY, Mark, Tables, give_way};
 
 /// A quiet node flushes a buffer this old, once it has this much log, and so stays small.
 const QUIET_FLUSH_AGE: Duration = Duration::from_secs(60);
 const QUIET_FLUSH_LOG_BYTES: usize = 1 << 20;
+const FIRST_FORMAT_WITH_PATCHES: u8 = 8;
 
 /// Memory is taken as it is needed, up to these bounds.
 #[derive(Debug, Clone)]
@@ -170,10 +171,7 @@ impl Engine {
         // The last record may never have been synced. Flushing first makes it safe to show.
         if let Some(last) = records.last() {
             let mut buffer = Buffer::default();
-            records
-                .iter()
-                .flat_map(|record| record.changes())
-                .for_each(|change| buffer.apply(change));
+            records.iter().for_each(|record| record.replay(&mut buffer));
             mark = Mark {
                 last_commit: last.number,
                 salvaged: false,
@@ -203,7 +201,8 @@ impl Engine {
         })
     }
 
-    pub fn commit(&self, batch: &Batch) -> Result<(), DiskError> {
+    /// `format` is the directory's.
+    pub fn commit(&self, batch: &Batch, format: u8) -> Result<(), DiskError> {
         let changes = batch.edits.iter().map(Change::from);
         let is_mark = |change| {
             matches!(
@@ -223,10 +222,21 @@ impl Engine {
             writer.flushed = flushed.clone()?;
         }
         let (flushed, start) = (writer.flushed, writer.log.bytes_since_switch());
-        writer
-            .log
-            .append(changes.clone(), flushed)
-            .map_err(failed)?;
+        let patches = match format >= FIRST_FORMAT_WITH_PATCHES {
+            true => self.layers.buffers.read().filling.patches(changes.clone()),
+            false => BTreeMap::new(),
+        };
+        let logged = changes
+            .clone()
+            .enumerate()
+            .map(|(place, change)| match patches.get(&place) {
+                Some(patch) => Logged::Patch {
+                    key: change.key(),
+                    patch,
+                },
+                None => Logged::Whole(change),
+            });
+        writer.log.append(logged, flushed).map_err(failed)?;
         self.salvaged.store(false, Relaxed);
         self.log_bytes.store(writer.log.bytes(), Relaxed);
 

@@ -22,6 +22,7 @@ mod inventory;
 mod key_order;
 mod log;
 mod original;
+mod patch;
 mod reserve;
 mod salvage;
 mod scrub;

@@ -30,8 +30,9 @@ use bytes::{Buf, BufMut, Bytes};
 use rustix::fs::OFlags;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::buffer::Change;
+use crate::buffer::{Buffer, Change};
 use crate::files::{self, PAGE};
+use crate::patch;
 use crate::sectors::BadSectors;
 
 const HEADER_BYTES: usize = 40;
@@ -44,6 +45,15 @@ const BLANKED_AT_ONCE: usize = 256 << 10;
 const PUT: u8 = 1;
 const DELETE: u8 = 2;
 const DELETE_RANGE: u8 = 3;
+/// From format 8 on. Its key's last value is in an earlier record of the same file.
+const PATCH: u8 = 4;
+
+/// A change as the log has it.
+#[derive(Clone, Copy)]
+pub enum Logged<'a> {
+    Whole(Change<'a>),
+    Patch { key: &'a [u8], patch: &'a [u8] },
+}
 
 pub struct Log {
     current: LogFile,
@@ -97,7 +107,7 @@ impl Log {
     /// Writes the next commit, and syncs it.
     pub fn append<'a>(
         &mut self,
-        changes: impl Iterator<Item = Change<'a>> + Clone,
+        changes: impl Iterator<Item = Logged<'a>> + Clone,
         flushed: u64,
     ) -> io::Result<()> {
         let header = Header {
@@ -208,13 +218,14 @@ impl LogFile {
         &mut self,
         position: usize,
         header: Header,
-        changes: impl Iterator<Item = Change<'a>> + Clone,
+        changes: impl Iterator<Item = Logged<'a>> + Clone,
         scratch: &mut Vec<u8>,
     ) -> io::Result<usize> {
         let changes = changes.map(|change| match change {
-            Change::Put { key, value } => (PUT, [key, value]),
-            Change::Delete { key } => (DELETE, [key, &[]]),
-            Change::DeleteRange { from, until } => (DELETE_RANGE, [from, until]),
+            Logged::Whole(Change::Put { key, value }) => (PUT, [key, value]),
+            Logged::Whole(Change::Delete { key }) => (DELETE, [key, &[]]),
+            Logged::Whole(Change::DeleteRange { from, until }) => (DELETE_RANGE, [from, until]),
+            Logged::Patch { key, patch } => (PATCH, [key, patch]),
         });
         let length: usize = changes
             .clone()
@@ -411,27 +422,30 @@ impl Record {
         })
     }
 
-    pub fn changes(&self) -> impl Iterator<Item = Change<'_>> {
+    /// Lays its changes over those of the earlier records. If one of those was lost, a value that this patches stays as it was.
+    pub fn replay(&self, buffer: &mut Buffer) {
         let mut rest = &self.changes[..];
-        iter::from_fn(move || {
-            let kind = rest.try_get_u8().ok()?;
-            let [first, second] = [(); 2].map(|()| {
+        while let Ok(kind) = rest.try_get_u8() {
+            let [key, second] = [(); 2].map(|()| {
                 let length = rest.get_u32_le() as usize;
                 rest.split_off(..length)
                     .expect("the record passed its checksum")
             });
-            Some(match kind {
-                PUT => Change::Put {
-                    key: first,
-                    value: second,
-                },
-                DELETE => Change::Delete { key: first },
-                DELETE_RANGE => Change::DeleteRange {
-                    from: first,
+            match kind {
+                PUT => buffer.apply(Change::Put { key, value: second }),
+                DELETE => buffer.apply(Change::Delete { key }),
+                DELETE_RANGE => buffer.apply(Change::DeleteRange {
+                    from: key,
                     until: second,
-                },
+                }),
+                PATCH => {
+                    let old = buffer.get(key).flatten();
+                    if let Some(value) = &old.and_then(|old| patch::apply(old, second)) {
+                        buffer.apply(Change::Put { key, value });
+                    }
+                }
                 _ => unreachable!("the record passed its checksum"),
-            })
-        })
+            }
+        }
     }
 }

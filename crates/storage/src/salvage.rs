@@ -146,11 +146,8 @@ pub fn rebuild(
         }
         let records = log.worth_salvaging(flushed);
         let mut buffer = Buffer::default();
-        let changes = records
-            .iter()
-            .flat_map(|record| record.changes())
-            .chain(unflushed.changes.changes());
-        changes.for_each(|change| buffer.apply(change));
+        records.iter().for_each(|record| record.replay(&mut buffer));
+        (unflushed.changes.changes()).for_each(|change| buffer.apply(change));
         tables.flush(&buffer, None)?;
         note(flaws)?;
 

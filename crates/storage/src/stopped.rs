@@ -50,7 +50,7 @@ impl StoppedDisk {
         let log = Contents::read(&folder, &BadSectors::default()).map_err(failed)?;
         let records = (log.unbroken_after(mark.last_commit)).map_err(DiskError::Damaged)?;
         let mut unflushed = Buffer::default();
-        (records.iter().flat_map(|it| it.changes())).for_each(|change| unflushed.apply(change));
+        records.iter().for_each(|it| it.replay(&mut unflushed));
         Ok(Self {
             identity,
             format,

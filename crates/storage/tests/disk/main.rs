@@ -10,3 +10,4 @@ mod fixture;
 mod full;
 mod memory;
 mod model;
+mod patches;
