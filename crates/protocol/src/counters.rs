@@ -166,6 +166,8 @@ counters! {
     cursors_unknown,
     /// Rows fetched for catching up, moves and Merkle repair
     rows_fetched,
+    /// Those of them that came by the table, to a node that was moving in
+    rows_shipped,
     /// Rows read through by background work, to compare them or to send them
     rows_scanned,
     /// Bytes of the rows fetched

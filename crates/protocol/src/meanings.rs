@@ -192,12 +192,12 @@ fn packet_means(packet: &Packet, meaning: Meaning) -> bool {
         ],
         Item::Repair(RepairItem::Walk(_, Query { sought, .. })) => match sought {
             Sought::Describe(_) => &[Meaning::WalksTree],
-            Sought::Fetch(_) => &[Meaning::PullsRows],
+            Sought::Fetch(_) | Sought::Crate { .. } => &[Meaning::PullsRows],
         },
         Item::Repair(RepairItem::Walked(
             _,
             Answer {
-                finding: Finding::Fetched(_),
+                finding: Finding::Fetched(_) | Finding::Crate(_),
                 ..
             },
         )) => &[Meaning::AnswersPull, Meaning::CarriesRows],

@@ -139,6 +139,7 @@ fn in_turn<T>(local: &mut Local, work: impl FnOnce(&mut Turn) -> T) -> T {
         now,
         run: local.run,
         w: local.settings.w,
+        level: local.settings.level,
         layout: &local.settings.layout,
         view,
         is_late: &|node| health(node) != Health::Healthy || is_silent(view.dc_of(node)),

@@ -33,10 +33,10 @@ pub(super) fn news(turn: &mut Turn, puller: NodeId, pull: &Pull) -> Result<News,
     let (mut since, mut unknown) = (vec![u64::MAX; partitions.into()], Vec::new());
     for ((commit, steps), is_known) in pull.cursors.iter().zip(are_known) {
         let named = steps.partitions().take_while(|it| it.0 < partitions);
-        match is_known {
-            true => named.for_each(|it| since[it.index()] = commit.place),
-            false => unknown.push((*commit, steps.clone())),
-        }
+        let is_good = |it: &Partition| is_known && !store.is_unlogged_after(*it, *commit);
+        let (good, bad): (Vec<_>, Vec<_>) = named.partition(is_good);
+        good.iter().for_each(|it| since[it.index()] = commit.place);
+        unknown.extend((!is_known || !bad.is_empty()).then(|| (*commit, Steps::to(&bad))));
     }
     note_forks(store, puller, &unknown)?;
     let oldest = since.iter().copied().min().unwrap_or(u64::MAX);

@@ -29,6 +29,7 @@ mod line;
 mod puller;
 mod release;
 mod round;
+mod shipment;
 mod source;
 mod walk;
 mod walk_items;
@@ -72,6 +73,7 @@ pub(crate) struct Turn<'a> {
     /// The life of the disk.
     pub run: Id,
     pub w: usize,
+    pub level: crate::Level,
     pub layout: &'a Layout,
     pub view: &'a View,
     pub is_late: &'a dyn Fn(NodeId) -> bool,

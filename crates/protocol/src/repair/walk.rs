@@ -10,7 +10,7 @@
 //!
 //! When it ends, this node has everything that the source had on disk as it first answered, which earns a cursor. Rows only grow, so
 //! writes that arrive meanwhile do no harm, and every row that is fetched is progress that stays. A node with no rows asks for one
-//! stretch after another, so they come in the disk's order.
+//! stretch after another, so they come in the disk's order. If they are many, a [shipment](super::shipment) brings most of them first.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -21,7 +21,9 @@ use super::RepairItem;
 use super::Turn;
 use super::fetches::Load;
 use super::line::Line;
+use super::shipment::{self, BYTES_PER_CREDIT, Shipment};
 use super::walk_items::{Answer, Fetch, Finding, MAX_HELD, MAX_STRETCHES, Query, Sought};
+use crate::Level;
 use crate::message::Id;
 use crate::pacing::pacer::cost;
 use crate::store::{
@@ -62,6 +64,9 @@ pub(super) struct Walk {
     slices: VecDeque<Load>,
     hold: Hold,
     pub put_off: Vec<RowId>,
+    pub shipment: Option<Shipment>,
+    /// A walk has one at most.
+    has_shipped: bool,
 }
 
 struct Request {
@@ -100,6 +105,8 @@ impl Walk {
             slices: VecDeque::new(),
             hold: Hold::new(Urgency::Background),
             put_off: Vec::new(),
+            shipment: None,
+            has_shipped: false,
         }
     }
 
@@ -130,6 +137,7 @@ impl Walk {
 
     pub fn is_done(&self) -> bool {
         self.requests.is_empty()
+            && self.shipment.is_none()
             && self.to_describe.is_empty()
             && self.to_fetch.is_empty()
             && self.unmerged().next().is_none()
@@ -141,6 +149,9 @@ impl Walk {
 
     pub fn next_slice(&mut self) -> Option<&mut Load> {
         self.slices.pop_front_if(|it| it.rows.is_empty());
+        if let Some(shipment) = self.shipment.as_mut().filter(|_| self.slices.len() < 2) {
+            self.slices.extend(shipment.take_slice(ROWS_PER_SLICE));
+        }
         self.slices.front_mut()
     }
 
@@ -157,8 +168,44 @@ impl Walk {
         }
     }
 
+    /// Unloads what has come, and begins again from the root once all is merged.
+    pub fn follow_shipment(&mut self, turn: &mut Turn) {
+        let Some(shipment) = &mut self.shipment else {
+            return;
+        };
+        shipment.unload(turn);
+        if shipment.is_done() && self.requests.is_empty() && self.unmerged().next().is_none() {
+            (self.shipment, self.to_describe, self.to_fetch) = Default::default();
+            self.look_into(turn, HashRange::ALL);
+        }
+    }
+
+    fn ask_for_a_crate(&mut self, turn: &mut Turn, line: &mut Line) -> Option<Asking> {
+        let wanted = self
+            .shipment
+            .as_ref()?
+            .wanted(turn, line.largest_load(turn));
+        let has_room = self.requests.len() < shipment::MAX_REQUESTS;
+        let Some((stretch, most_bytes)) = wanted.filter(|_| has_room) else {
+            return Some(Asking::NothingToAsk);
+        };
+        let sought = Sought::Crate {
+            stretch,
+            most_bytes,
+            packing: None,
+        };
+        if !self.send(turn, line, sought, most_bytes) {
+            return Some(Asking::WaitsForLink);
+        }
+        self.shipment.as_mut()?.note_asked(stretch);
+        Some(Asking::Sent(0))
+    }
+
     /// Fetching first, and depth first, keeps both lists short however large the partition is.
     pub fn ask(&mut self, turn: &mut Turn, line: &mut Line) -> Asking {
+        if let Some(asking) = self.ask_for_a_crate(turn, line) {
+            return asking;
+        }
         if self.to_fetch.is_empty() && self.to_describe.is_empty() {
             return Asking::NothingToAsk;
         }
@@ -280,9 +327,10 @@ impl Walk {
         likely: usize,
     ) -> bool {
         let (partition, set_aside) = (self.partition, likely as i64);
-        let held = match &sought {
-            Sought::Fetch(fetch) => fetch.held.len(),
-            Sought::Describe(_) => 0,
+        let (held, price) = match &sought {
+            Sought::Fetch(fetch) => (fetch.held.len(), set_aside),
+            Sought::Describe(_) => (0, set_aside),
+            Sought::Crate { .. } => (0, set_aside / BYTES_PER_CREDIT),
         };
         let query = Query {
             partition,
@@ -291,7 +339,7 @@ impl Walk {
         let Some(id) = line.ask(turn, set_aside, |id| RepairItem::Walk(id, query)) else {
             return false;
         };
-        turn.pacer.spend(set_aside);
+        turn.pacer.spend(price);
         self.requests.push(Request {
             id,
             sought,
@@ -325,6 +373,11 @@ impl Walk {
             (Sought::Fetch(fetch), Finding::Fetched(loaded)) => {
                 (turn.pacer).spend_on_load(cost::of_keeping(&loaded.parcels) - request.set_aside);
                 self.take_load(turn, &fetch, request.held, loaded)
+            }
+            (Sought::Crate { stretch, .. }, Finding::Crate(arrived)) => {
+                let shipment = self.shipment.as_mut().ok_or(Abandoned)?;
+                turn.counters.fetched_bytes += arrived.as_ref().map_or(0, |it| it.bytes as u64);
+                shipment.take(stretch, arrived)
             }
             _ => Err(Abandoned),
         }
@@ -383,6 +436,14 @@ impl Walk {
         let partition = self.partition;
         (self.put_off).extend(loaded.put_off.iter().map(|&hash| RowId { partition, hash }));
         let is_mostly_new = 2 * held < loaded.parcels.len();
+        if is_full && is_mostly_new {
+            self.consider_shipping(
+                turn,
+                fetch,
+                &loaded.parcels,
+                bytes as f64 / covered.max(1) as f64,
+            );
+        }
         let mut rows = loaded
             .parcels
             .into_iter()
@@ -406,6 +467,21 @@ impl Walk {
             });
         }
         Ok(())
+    }
+
+    /// A full load has shown this node to lack most rows, of which its source has so many bytes at each position.
+    fn consider_shipping(&mut self, turn: &Turn, fetch: &Fetch, parcels: &[Parcel], density: f64) {
+        let rest = HashRange::between(fetch.stretches[0].first(), u32::MAX);
+        let is_shipped = |it: &&Parcel| it.values.is_empty() && it.receipts.values().is_empty();
+        if turn.level >= Level::V13
+            && !turn.partitions.of(self.partition).has_moved_in()
+            && parcels.len() as u64 > FEW_ROWS
+            && 2 * parcels.iter().filter(is_shipped).count() > parcels.len()
+            && density * rest.width() as f64 >= shipment::LEAST_BYTES
+            && !std::mem::replace(&mut self.has_shipped, true)
+        {
+            self.shipment = Some(Shipment::new(self.partition, rest, density));
+        }
     }
 }
 

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use super::Turn;
 use crate::message::Id;
 use crate::store::{
-    Commit, Cursor, Digest, HashRange, HeldReceipts, LargeRows, Loaded, StoreUnavailable,
+    Commit, Crate, Cursor, Digest, HashRange, HeldReceipts, LargeRows, Loaded, Pending,
+    StoreUnavailable,
 };
 
 /// In one request. A fetch may name a few more rows, if they share a position.
@@ -24,6 +25,14 @@ pub(crate) enum Sought {
     /// The digests of the parts that halving each stretch so many times makes.
     Describe(Vec<(HashRange, u8)>),
     Fetch(Fetch),
+    /// From level 13 on.
+    Crate {
+        stretch: HashRange,
+        most_bytes: usize,
+        /// At the source.
+        #[serde(skip)]
+        packing: Option<Pending<Crate>>,
+    },
 }
 
 /// The rows in some sorted stretches, except those with these digests.
@@ -54,6 +63,8 @@ pub(crate) enum Finding {
     Fetched(Loaded),
     /// No sound peer would have asked that.
     Nonsense,
+    /// `None` if the source can pack none.
+    Crate(Option<Crate>),
 }
 
 impl Sought {
@@ -86,6 +97,16 @@ pub(super) fn answer(turn: &mut Turn, query: &mut Query) -> Result<Answer, Store
             if it.stretches.len() <= MAX_STRETCHES && it.held.len() <= 2 * MAX_HELD =>
         {
             Finding::Fetched(load(turn, partition, it)?)
+        }
+        Sought::Crate {
+            stretch,
+            most_bytes,
+            packing,
+        } => {
+            *packing =
+                (packing.take()).or_else(|| turn.store.pack(partition, *stretch, *most_bytes));
+            let packed = packing.as_ref().map(|it| it.take().ok_or(StoreUnavailable));
+            Finding::Crate(packed.transpose()?)
         }
         _ => Finding::Nonsense,
     };

@@ -25,6 +25,8 @@ const MAX_BEGUN: usize = 64;
 const MAX_BEGUN_IN_ALL: usize = 8 * MAX_BEGUN;
 /// To one peer. That is 2.5 MB, or 90 MB a second over a round trip of 28 ms.
 pub(super) const MAX_REQUESTS: usize = 64;
+/// Each may have a table's crates in memory. With a second, the link is not idle as the first ends.
+const MAX_SHIPMENTS: usize = 2;
 /// As many as the device is given reads for.
 const MAX_WAITING_FOR_DEVICE: usize = 4;
 /// A turn ends once its requests come to a scan of so many rows at either end. Each counts for some.
@@ -161,6 +163,7 @@ impl Walks {
 
     pub fn advance(&mut self, turn: &mut Turn, peers: &mut BTreeMap<NodeId, Peer>) {
         self.judge_sources(turn);
+        self.follow_shipments(turn);
         let done = self.begun.iter().filter(|(_, it)| it.is_done());
         for place in Vec::from_iter(done.map(|(place, _)| *place)) {
             let walk = &self.begun[&place];
@@ -173,6 +176,29 @@ impl Walks {
             self.begin_more(turn);
         }
         self.ask(turn, peers);
+    }
+
+    fn follow_shipments(&mut self, turn: &mut Turn) {
+        if let Some(unloaded) = turn.store.take_unloaded() {
+            turn.partitions.note_rows(unloaded.partition);
+            turn.counters.rows_fetched += unloaded.placed as u64;
+            turn.counters.rows_shipped += unloaded.placed as u64;
+            let mut shipments = self
+                .begun
+                .values_mut()
+                .filter_map(|it| it.shipment.as_mut());
+            if let Some(shipment) = shipments.find(|it| it.is_unloading) {
+                shipment.note_unloaded(unloaded.left_over);
+            }
+        }
+        (self.begun.values_mut()).for_each(|it| it.follow_shipment(turn));
+        let sources = &self.sources;
+        let moving = (self.begun.values_mut()).filter(|it| !sources[&it.peer].is_stalled);
+        let shipments = moving.filter_map(|it| it.shipment.as_mut());
+        let gathering = shipments.filter(|it| it.is_gathering());
+        let (admitted, waiting): (Vec<_>, Vec<_>) = gathering.partition(|it| it.is_admitted);
+        let room = MAX_SHIPMENTS.saturating_sub(admitted.len());
+        (waiting.into_iter().take(room)).for_each(|it| it.is_admitted = true);
     }
 
     fn judge_sources(&mut self, turn: &Turn) {

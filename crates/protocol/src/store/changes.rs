@@ -106,6 +106,13 @@ impl ChangeLog {
         self.recent[0].insert(digest, batch);
     }
 
+    /// Further rows of this one's partition have come, which no commit is to list. Gives the place of the next commit.
+    pub fn note_unlogged(&mut self, row: RowId, digest: Digest, batch: u64) -> u64 {
+        self.note(row, digest, batch);
+        self.recent_since = [Some(batch); 2];
+        self.end
+    }
+
     /// Adds the commits of a batch to its edits. A log begins with one, even if that is empty.
     pub fn commit(&mut self, fresh: impl FnOnce() -> u64, edits: &mut Vec<Edit>) {
         if self.filling.is_empty() && self.last.is_some() {

@@ -283,6 +283,11 @@ impl ColdReads {
         });
     }
 
+    /// Entries have come into a range with no batch, so its reads must be made again.
+    pub fn forget(&mut self, from: &Bytes, until: &Bytes) {
+        (self.reads).retain(|target, _| !overlaps(target, from, until));
+    }
+
     /// Drops the reads that nobody holds.
     pub fn sweep(&mut self) {
         self.last_missed = None;

@@ -27,7 +27,8 @@ impl Store {
     pub fn grow_trees(&mut self, read: &mut usize) -> Result<(), StoreUnavailable> {
         self.read_ahead(READ_AHEAD_BYTES);
         let mut outcome = Ok(());
-        for (partition, leaf) in Vec::from_iter(self.trees.overgrown().take(LEAVES_PER_STEP)) {
+        let overgrown = (self.trees.overgrown()).filter(|(it, _)| !self.unloading.is_in(*it));
+        for (partition, leaf) in Vec::from_iter(overgrown.take(LEAVES_PER_STEP)) {
             if *read < ROWS_PER_STEP {
                 outcome = outcome.and(self.divide_leaf(partition, leaf, read));
             }

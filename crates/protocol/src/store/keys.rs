@@ -55,6 +55,8 @@ pub(crate) struct Slot {
     start: u16,
     /// When it was last used. Only the present generation and the one before occur.
     generation: u8,
+    /// The [`Keys::epoch`] in which it was made.
+    epoch: u32,
 }
 
 impl Slot {
@@ -72,6 +74,7 @@ impl Slot {
             digest,
             decoded: None,
             generation: 0,
+            epoch: 0,
         })
     }
 
@@ -101,6 +104,10 @@ impl Slot {
 
     fn has(&self, encoded: &[u8]) -> bool {
         std::ptr::eq(self.bytes(), encoded) || self.bytes() == encoded
+    }
+
+    fn is_current(&self, epoch: u32) -> bool {
+        !self.stored.is_empty() || self.epoch == epoch
     }
 
     fn cost(&self) -> usize {
@@ -133,6 +140,8 @@ pub(super) struct Keys {
     /// The slots that have been decoded, oldest first, each with what is counted for it.
     decoded: VecDeque<(RowId, usize)>,
     decoded_bytes: usize,
+    /// It rises when rows have been [unloaded](super::unloading), and earlier slots without a row are then no good.
+    pub epoch: u32,
     pub hits: u64,
     pub misses: u64,
 }
@@ -145,6 +154,7 @@ impl Keys {
             bytes_per_half: bytes / shards / 2,
             decoded: VecDeque::new(),
             decoded_bytes: 0,
+            epoch: 0,
             hits: 0,
             misses: 0,
         }
@@ -156,7 +166,8 @@ impl Keys {
 
     /// Looks without counting as a use.
     pub fn peek(&self, id: RowId) -> Option<&Slot> {
-        self.shards[self.shard_of(id)].slots.get(&Hashed(id))
+        let slot = self.shards[self.shard_of(id)].slots.get(&Hashed(id));
+        slot.filter(|it| it.is_current(self.epoch))
     }
 
     fn peek_mut(&mut self, id: RowId) -> Option<&mut Slot> {
@@ -169,7 +180,8 @@ impl Keys {
     fn touch(&mut self, id: RowId) -> bool {
         let shard = self.shard_of(id);
         let shard = &mut self.shards[shard];
-        let Some(slot) = shard.slots.get_mut(&Hashed(id)) else {
+        let Some(slot) = (shard.slots.get_mut(&Hashed(id))).filter(|it| it.is_current(self.epoch))
+        else {
             return false;
         };
         self.hits += 1;
@@ -184,7 +196,7 @@ impl Keys {
     pub fn put(&mut self, id: RowId, mut slot: Slot, decoded: Option<Arc<Row>>) {
         let shard = self.shard_of(id);
         let (shard, counted) = (&mut self.shards[shard], slot.cost().next_power_of_two());
-        (slot.generation, slot.decoded) = (shard.generation, decoded);
+        (slot.generation, slot.epoch, slot.decoded) = (shard.generation, self.epoch, decoded);
         let mut is_new = slot.decoded.is_some();
         shard.young_bytes += slot.cost();
         if let Some(stale) = shard.slots.insert(Hashed(id), slot) {
@@ -332,7 +344,9 @@ impl Store {
         let stored = (!row.is_empty()).then(|| layout::stored_row(name, &row.encode()));
         let slot = Slot::of(&self.layout, id, stored.clone()).expect("it was just encoded");
         let (digest, position) = (slot.digest, layout::position_in(&id.hash));
-        let rows = i64::from(stored.is_some()) - i64::from(before != Digest::EMPTY);
+        // A leaf that counted no row would pass for empty, and one too many does no harm until its survey.
+        let is_counted = !self.unloading.note(id, digest) && before != Digest::EMPTY;
+        let rows = i64::from(stored.is_some()) - i64::from(is_counted);
         (self.trees).update(id.partition, position, before ^ digest, rows);
         (self.staging).set(Bytes::copy_from_slice(&layout::row_entry(id)), stored);
         if is_in_use {
@@ -377,6 +391,7 @@ mod tests {
             decoded: None,
             start: 0,
             generation: 0,
+            epoch: 0,
         }
     }
 

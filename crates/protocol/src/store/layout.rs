@@ -3,6 +3,8 @@
 //! ```text
 //! '!'                                          for some hours after this node has proved a revert, how many actors it had had
 //! '#' number:8                                 one of the last actors that this node has drawn
+//! 'U'                                          the branches into which rows are being unloaded
+//! 'U' partition:2                              the place in the log of changed keys at which that last ended
 //! 'a'                                          1, until the leaves that an audit grew are all stored
 //! 'b'                                          the extent of the change feed's entries, while it has a reader
 //! 'b' 0xfe stretch time number                 a change that a leaver has passed on to the feed; old ones have no stretch
@@ -45,6 +47,7 @@ use crate::idempotency::IdempotencyId;
 
 pub const REVERTED: &[u8] = b"!";
 pub const ACTORS: u8 = b'#';
+pub const UNLOADING: u8 = b'U';
 pub const AUDITING: &[u8] = b"a";
 pub const FEED: u8 = b'b';
 pub const COMMITS: u8 = b'c';
@@ -274,6 +277,20 @@ pub fn receipts(cluster: &Layout, generation: u32, key: &Key, first: Dot) -> Byt
             &first.to_bytes(),
         ],
     )
+}
+
+/// Where one generation has the receipts of the `rows`.
+pub fn receipts_in(generation: u32, rows: Range<Bytes>) -> Range<Bytes> {
+    let beside = |row: Bytes| join(RECEIPTS, &[&generation.to_be_bytes(), &row[1..]]);
+    beside(rows.start)..beside(rows.end)
+}
+
+pub fn hash_of_receipts(entry: &[u8]) -> Option<KeyHash> {
+    entry.get(7..)?.first_chunk().copied()
+}
+
+pub fn unlogged(partition: Partition) -> Bytes {
+    join(UNLOADING, &[&partition.0.to_be_bytes()])
 }
 
 /// Sorts before every entry of that generation.

@@ -129,6 +129,27 @@ impl Tree {
     }
 }
 
+/// The leaves of some whole branches, worked out apart from their tree.
+pub(super) struct Branches {
+    pub stretch: HashRange,
+    trees: MerkleTrees,
+}
+
+impl Branches {
+    /// From all their rows, in order.
+    pub fn of(stretch: HashRange, rows: &[(u32, Digest)]) -> Self {
+        let mut trees = MerkleTrees::new(1);
+        trees.regrow(Partition(0), rows);
+        Self { stretch, trees }
+    }
+}
+
+/// The branches that a stretch touches.
+pub(super) fn whole_branches(stretch: HashRange) -> HashRange {
+    let [first, last] = [stretch.first(), stretch.last()];
+    HashRange::between(start_of_branch(first), end_of_branch(last))
+}
+
 /// A leaf's rows do not add up to what it says.
 #[derive(Debug)]
 pub(super) struct WrongLeaf;
@@ -256,6 +277,37 @@ impl MerkleTrees {
                 let (branch, _) = tree.branch(rows[0].0);
                 (self.divide_unstored(partition, branch, rows)).expect("these are all its rows");
             }
+        }
+    }
+
+    /// Puts these in the place of the branches that are there, whatever those say.
+    pub fn replace_branches(
+        &mut self,
+        partition: Partition,
+        Branches { stretch, trees }: Branches,
+    ) {
+        let mut new = trees.trees.into_iter().next().unwrap_or_default();
+        let tree = &mut self.trees[partition.index()];
+        for it in [&mut *tree, &mut new] {
+            it.branches.resize(BRANCHES, Sum::default());
+            it.leaves.resize(BRANCHES, Vec::new());
+        }
+        (self.overgrown).retain(|(it, first)| *it != partition || !stretch.contains(*first));
+        let overgrown = trees.overgrown.into_iter();
+        (self.overgrown).extend(overgrown.map(|(_, first)| (partition, first)));
+        for branch in branch_of(stretch.first())..=branch_of(stretch.last()) {
+            std::mem::swap(&mut tree.branches[branch], &mut new.branches[branch]);
+            std::mem::swap(&mut tree.leaves[branch], &mut new.leaves[branch]);
+            let leaves = tree.leaves[branch].iter().chain(&new.leaves[branch]);
+            let firsts = leaves
+                .map(|it| it.first)
+                .chain([(branch as u32) << BRANCH_SHIFT]);
+            self.changed.extend(firsts.map(|it| (partition, it)));
+        }
+        tree.root = Digest::of_all(tree.branches.iter().map(|it| Digest(it.digest)));
+        tree.rows = tree.branches.iter().map(|it| u64::from(it.rows)).sum();
+        if tree.rows == 0 {
+            *tree = Tree::default();
         }
     }
 

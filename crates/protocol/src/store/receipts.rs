@@ -40,7 +40,7 @@ pub(super) struct DiskAge {
 }
 
 impl DiskAge {
-    fn generation(&self) -> u32 {
+    pub fn generation(&self) -> u32 {
         self.steps / STEPS_PER_GENERATION
     }
 

@@ -150,6 +150,7 @@ impl Store {
             ..Stored::default()
         };
         if is_salvaged {
+            self.restore_unloading(true)?;
             // The list may have holes and so may any partition, so neither is vouched for.
             stored.rows_salvaged = self.audit()?;
             self.put_covers(None);
@@ -191,6 +192,7 @@ impl Store {
         self.staging.scan_all(layout::LEAVES, |entry, value| {
             self.trees.restore(entry, value)
         })?;
+        self.restore_unloading(false)?;
         self.restore_deadlines()?;
         self.open_old_records(actor)?;
         Ok(stored)

@@ -76,7 +76,7 @@ impl WriteBuffer {
             .ok_or(StoreUnavailable)
     }
 
-    fn failed(&mut self, error: DiskError) -> StoreUnavailable {
+    pub fn failed(&mut self, error: DiskError) -> StoreUnavailable {
         self.failure.get_or_insert(error);
         StoreUnavailable
     }

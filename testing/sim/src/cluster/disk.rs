@@ -5,7 +5,7 @@ use std::ops::Bound;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use cartwheel_disk::{Batch, Disk, DiskError, Edit, TryError, Visitor};
+use cartwheel_disk::{Batch, Disk, DiskError, Edit, Fill, TryError, Visitor};
 use fastrand::Rng;
 
 pub type Entries = BTreeMap<Bytes, Bytes>;
@@ -158,6 +158,23 @@ impl Disk for VirtualDisk {
         let _ = entries
             .take_while(|(key, _)| *key < until)
             .try_for_each(|(key, value)| visit(key, value));
+        Ok(())
+    }
+
+    /// The batch in flight goes over them, whether or not it lands.
+    fn fill(&self, fill: &Fill) -> Result<(), DiskError> {
+        self.check()?;
+        let state = &mut *self.state();
+        let notes = fill.notes.iter().map(|key| (*key, &[][..]));
+        let all = fill.entries.iter().copied().chain(notes);
+        for (key, value) in all.filter(|_| (fill.is_wanted)()) {
+            let [key, value] = [key, value].map(Bytes::copy_from_slice);
+            let is_shown = |(it, _): &(Bytes, _)| *it == key;
+            if !matches!(&state.in_flight, Some(InFlight::Showing(it)) if it.iter().any(is_shown)) {
+                state.entries.entry(key).or_insert(value);
+            }
+        }
+        state.touched = None;
         Ok(())
     }
 

@@ -1,0 +1,128 @@
+//! A node that moves in takes a large partition by the table, while writes go on among its rows.
+
+use cartwheel_checker::Write;
+use cartwheel_protocol::Counters;
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Shape, add, millis, seconds};
+
+use crate::known_issues::add_once;
+use crate::{beside, cart_bound_for};
+
+const ROWS: usize = 3000;
+const A: Host = 0;
+const B: Host = 1;
+const C: Host = 2;
+
+/// Three owners of a partition of about 2 MB, which makes several tables.
+fn filled() -> (Cluster, Vec<Key>) {
+    let shape = Shape {
+        nodes_per_dc: 1,
+        cache_bytes: 1 << 20,
+        audit: false,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    let first = cart_bound_for(&cluster, &["a2"]);
+    let keys = Vec::from_iter((0..ROWS).map(|it| beside(&first, it)));
+    let write = || Write {
+        w: 3,
+        ..add(&"mug".repeat(200), 1)
+    };
+    for write in Vec::from_iter(keys.iter().map(|key| cluster.begin(A, key, write()))) {
+        cluster.wait(write);
+    }
+    cluster.run_for(seconds(3));
+    (cluster, keys)
+}
+
+fn counted(cluster: &Cluster, host: Host, count: fn(&Counters) -> u64) -> u64 {
+    cluster.node(host).map_or(0, |it| count(&it.counters()))
+}
+
+/// If the trees of `host` were wrong, its peers' would differ from them for ever.
+fn assert_has_all(cluster: &mut Cluster, host: Host, keys: &[Key]) {
+    cluster.settle();
+    cluster.run_for(seconds(5));
+    assert!((keys.iter()).all(|key| cluster.stored(host, key) == cluster.stored(B, key)));
+    let scanned = counted(cluster, B, |it| it.rows_scanned);
+    cluster.order_repair(host);
+    cluster.run_for(seconds(5));
+    assert_eq!(counted(cluster, B, |it| it.rows_scanned), scanned);
+}
+
+/// Adds to one of the keys every millisecond, until `has_ended`.
+fn write_until(cluster: &mut Cluster, keys: &[Key], has_ended: impl Fn(&Cluster) -> bool) {
+    let mut writes = Vec::new();
+    for key in keys.iter().cycle().step_by(7).take(10_000) {
+        writes.push(cluster.begin(B, key, add("pen", 1)));
+        if cluster.run_until(millis(1), |it| has_ended(it)) {
+            break;
+        }
+    }
+    assert!(has_ended(cluster), "it never came to that");
+    for write in writes {
+        cluster.wait(write);
+    }
+}
+
+fn votes(host: Host) -> impl Fn(&Cluster) -> bool {
+    move |cluster| {
+        counted(cluster, host, |it| it.rows_shipped) > 0
+            && (cluster.node(host)).is_some_and(|it| it.status().catching_up == 0)
+    }
+}
+
+#[test]
+fn an_empty_disk_is_refilled_by_the_table_and_no_peer_reads_those_rows_again() {
+    let (mut cluster, keys) = filled();
+    let pulled = counted(&cluster, A, |it| it.keys_pulled);
+    cluster.wipe(C);
+    cluster.start(C);
+    assert_has_all(&mut cluster, C, &keys);
+    assert!(counted(&cluster, C, |it| it.rows_shipped) > ROWS as u64 * 9 / 10);
+    assert!(counted(&cluster, A, |it| it.keys_pulled) - pulled < ROWS as u64 / 10);
+}
+
+#[test]
+fn a_joiner_keeps_the_writes_that_it_stores_among_the_rows_of_a_shipment() {
+    let (mut cluster, keys) = filled();
+    let joiner = cluster.join(0);
+    write_until(&mut cluster, &keys, votes(joiner));
+    assert_has_all(&mut cluster, joiner, &keys);
+}
+
+#[test]
+fn a_shipment_goes_on_after_either_end_crashes_at_any_moment() {
+    let (mut cluster, keys) = filled();
+    for (victim, wait) in (0..12).map(|it| ([C, C, A][it % 3], 1 + 3 * it as u64)) {
+        cluster.wipe(C);
+        cluster.start(C);
+        let has_begun = |it: &Cluster| counted(it, C, |it| it.fetched_bytes) > 600_000;
+        assert!(cluster.run_until(seconds(20), |it| has_begun(it)));
+        let write = cluster.begin(B, &keys[wait as usize], add("hat", 1));
+        cluster.run_for(millis(wait));
+        cluster.crash(victim);
+        cluster.start(victim);
+        cluster.wait(write);
+        assert_has_all(&mut cluster, C, &keys);
+    }
+}
+
+#[test]
+fn a_row_whose_idempotency_key_is_remembered_comes_with_that() {
+    let (mut cluster, keys) = filled();
+    let keyed = Vec::from_iter(keys.iter().step_by(100));
+    let writes = Vec::from_iter(keyed.iter().map(|_| add_once("pen")));
+    for (key, write) in keyed.iter().zip(&writes) {
+        cluster.save(A, key, write.clone());
+    }
+    cluster.run_for(seconds(3));
+    cluster.wipe(C);
+    cluster.start(C);
+    assert_has_all(&mut cluster, C, &keys);
+    assert!(counted(&cluster, C, |it| it.rows_shipped) > 0);
+    assert_eq!(
+        counted(&cluster, C, |it| it.receipts_fetched),
+        keyed.len() as u64
+    );
+}
