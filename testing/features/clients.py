@@ -122,8 +122,9 @@ class Episode:
 
     async def keyed_add(self, marks, key=None, **more):
         key = key or self.key
-        if len(marks) == 1 and not more and self.kind == "marks" and self.rng.random() < 0.3:
-            attempt = lambda id, timeout: redis(self.pick, "CART.ADD", key, marks[0][0], amount(marks[0]), "ID", id, timeout=timeout)
+        if len(marks) == 1 and self.kind in ("marks", "devices") and self.rng.random() < 0.3:
+            lifetime = ["EX", more["expires_in"]] if more else []
+            attempt = lambda id, timeout: redis(self.pick, "CART.ADD", key, marks[0][0], amount(marks[0]), "ID", id, *lifetime, timeout=timeout)
         else:
             details = {"details": {"cents": 899}} if self.kind == "later" else {}
             body = {"changes": [{"op": "add", "item": m[0], "quantity": amount(m)} | details for m in marks]} | more
@@ -132,11 +133,29 @@ class Episode:
 
     async def take(self, strict=False):
         key, strict = self.key, strict or self.rng.random() < 0.4
+        body, allowed = {}, {}
+        if self.kind == "marks" and self.rng.random() < 0.4 and (read := await self.read())["st"] == "ok":
+            body["context"], allowed["seen"] = read["ans"]["context"], read["shows"]
+            await self.think()
+        if self.kind == "marks" and self.rng.random() < 0.3:
+            body["items"] = allowed["chosen"] = self.rng.sample(FIELDS, self.rng.choice([1, 2]))
 
         async def attempt(id, timeout):
-            op = await http(self.pick, "POST", f"/v1/carts/{key}/take" + "?strict=true" * strict, {}, id, timeout)
+            op = await self.send_take(key, body, strict, id, timeout)
             return op | ({"takes": marks_of_cart("cart", op["ans"])} if op["st"] == "ok" else {"may": "all"})
-        return await self.retried(attempt, key=key, take=True)
+        return await self.retried(attempt, key=key, take=True, **allowed)
+
+    async def send_take(self, key: str, body: dict, strict: bool, id: str, timeout: float = TIMEOUT) -> dict:
+        """Through either protocol, with the answer as HTTP gives it."""
+        if self.rng.random() < 0.7:
+            return await http(self.pick, "POST", f"/v1/carts/{key}/take" + "?strict=true" * strict, body, id, timeout)
+        words = ["CONTEXT", body["context"]] if "context" in body else []
+        words += ["ITEMS", len(body["items"]), *body["items"]] if "items" in body else []
+        op = await redis(self.pick, "CART.TAKE", key, "ID", id, *["STRICT"] * strict, *words, timeout=timeout)
+        if op["st"] == "ok":
+            degraded, lines, ids, _ = op["ans"]
+            op.update(deg=bool(degraded), ans={"items": dict(zip(lines[::2], lines[1::2])), "ids": dict(zip(ids[::2], ids[1::2]))})
+        return op
 
     async def remove_seen(self, read, field=None):
         """With the context of a read: one line, or all."""
@@ -469,10 +488,17 @@ class Episode:
             if dice < 0.37:
                 return self.note(await redis(self.pick, "DEL", key), does=["clear", key])
             if dice < 0.44:
-                return await keyed(path + "/take?strict=true", {}, ["take", key])
+                read = rng.choice([None, *[it for it in contexts if it["key"] == key][-3:]])
+                body = ({"context": read["ans"]["context"]} if read else {}) | rng.choice([{}, {}, {"items": [f]}])
+                does = ["take", key, read and read["t0"], body.get("items")]
+                op, once = await self.retried(lambda id, _: self.send_take(key, body, True, id), does=does, racing=False)
+                again.append(once)
+                return op
             if dice < 0.6:
                 terms = rng.choice([{}, {}, {"items": [f]}, {"items": [f]}, {"quantities": "max"}, {"plain": [f]}])
-                return await keyed(f"{path}/merge-from/{other}?strict=true", terms or None, ["merge", key, other, terms])
+                lifetime = rng.choice([None] * 4 + [2, 3600])
+                body = terms | ({"expires_in": lifetime} if lifetime else {})
+                return await keyed(f"{path}/merge-from/{other}?strict=true", body or None, ["merge", key, other, terms, lifetime])
             if dice < 0.63:
                 return self.note(await redis(self.pick, "RENAME", other, key), does=["rename", key, other])
             if dice < 0.75:
@@ -506,7 +532,7 @@ class Episode:
             op = await step(*rng.sample(self.keys[:rng.choice([2, 2, 3])], 2), rng.choice("ab"), rng.randint(10, 99), rng.random())
             if op is None or op["st"] == "maybe" or op["deg"]:
                 break
-            short += [now() + op["does"][-1]] if op["does"][0] in ("add", "expire") and op["does"][-1] in (1.5, 2, 3) else []
+            short += [now() + op["does"][-1]] if op["does"][0] in ("add", "expire", "merge") and op["does"][-1] in (1.5, 2, 3) else []
             for key in self.keys:
                 key in op["does"] and rng.random() < is_watched and await look(key)
         await asyncio.sleep(max([now(), *short]) + 0.2 - now())
@@ -654,7 +680,7 @@ def follow(seed, out, serving, begun, drain):
                     sum(it["readers"] for it in jobs) >= 5 and begun.set()
                 cursor = op["ans"]["cursor"]
                 for change in op["ans"]["changes"]:
-                    change.pop("context")
+                    change.pop("context"), change.pop("changed_at"), change.pop("checked_out", None)
                     states = job["carts"].setdefault(change.pop("cart"), [])
                     states[:] = [it for it in states[-4:] if it is not states[-1] or it[3] != change] + [[op["t0"], op["t1"], op["node"], change]]
                 caught_up = op["t0"] if op["ans"]["caught_up"] else caught_up

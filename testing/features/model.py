@@ -114,6 +114,20 @@ class Shop:
                 return False
         return True
 
+    def selected(self, key: str, read: float | None, chosen: list[str] | None) -> dict[str, set]:
+        """The writes that a take gets, if it has the context of that read, or has chosen those lines."""
+        taken = {}
+        for f, writes in self.lines[key].items():
+            seen = set(writes) if read is None else set(writes) & self.seen[read].get(f, set())
+            if seen and (chosen is None or f in chosen):
+                taken[f] = seen
+        return taken
+
+    def can_judge(self, op: dict) -> bool:
+        """It does not know what a take with a context makes of a line that waits behind another."""
+        word, key, *args = op["does"]
+        return not (word == "take" and args[0] and any((it, f) in self.behind for f, writes in self.lines[key].items() for it in writes))
+
     def apply(self, op):
         """Gives what is wrong with the answer, if anything."""
         (word, key, *args), answer, name = op["does"], op["ans"], op["t0"]
@@ -127,13 +141,16 @@ class Shop:
             self.deadlines[key] = shown and (shown / 1000, shown / 1000)
             return None
         if op.get("id") in self.done:
-            if word == "add" and args[-1] and (deadline := self.deadlines[key]):  # a retry may lengthen a deadline, and no more
+            if word in ("add", "merge") and args[-1] and (deadline := self.deadlines[key]):  # a retry may lengthen a deadline, and no more
                 self.deadlines[key] = deadline[0], max(deadline[1], op["t1"] + args[-1])
             return ("other lines for a take's retry", self.done[op["id"]]) if word == "take" and answer["items"] != self.done[op["id"]] else None
-        self.done[op.get("id", name)] = self.items(key)
-        if word == "take" and answer["items"] != self.items(key):
-            return "too little" if any(answer["items"].get(f, 0) < n for f, n in self.items(key).items()) else "too much", self.items(key)
-        if word in ("take", "clear"):
+        taken = self.selected(key, *args) if word == "take" else {}
+        sold = self.done[op.get("id", name)] = {f: sum(lines[f][it] for it in writes) for f, writes in taken.items()}
+        if word == "take" and answer["items"] != sold:
+            return "too little" if any(answer["items"].get(f, 0) < n for f, n in sold.items()) else "too much", sold
+        if word == "take":
+            lines.update({f: {it: n for it, n in lines[f].items() if it not in writes} for f, writes in taken.items()})
+        elif word == "clear":
             lines.clear()
         elif word == "add":
             lines.setdefault(args[0], {})[name] = args[1]
@@ -162,7 +179,7 @@ class Shop:
                     del self.lines[args[0]][f]
                     self.merged_back |= self.merged_away & {key}
             self.merged_away |= {args[0]} if self.deadlines[args[0]] and not self.lines[args[0]] else set()
-        if word == "expire" or word == "add" and any(args[2:]):
+        if word == "expire" or word in ("add", "merge") and any(args[2:]):
             self.deadlines[key] = args[-1] and (op["t0"] + args[-1], op["t1"] + args[-1])
         for k in self.lines:
             self.lines[k] = {f: writes for f, writes in self.lines[k].items() if writes}
