@@ -242,14 +242,24 @@ impl Message {
         }
     }
 
-    /// The key of a short write that this takes to a node, which must then announce that it holds it.
-    pub fn key_of_short_write(&self) -> Option<&Key> {
-        match &self.body {
-            Body::Serve(serve::Item::Request(
-                _,
-                serve::Request::Replica(serve::ToReplica::Store(store)),
-            )) if store.keeping != serve::Keeping::Plain => Some(&store.delta.parcel.key),
+    fn shipment(&self) -> Option<serve::Shipment> {
+        let Body::Serve(serve::Item::Request(_, serve::Request::Replica(request))) = &self.body
+        else {
+            return None;
+        };
+        match request {
+            serve::ToReplica::Ship(shipment) => Some(shipment.clone()),
+            serve::ToReplica::Store(store) => Some(serve::Store::clone(store).into()),
             _ => None,
+        }
+    }
+
+    /// The keys of the short writes that this takes to a node, which must then announce that it holds them.
+    pub fn keys_of_short_writes(&self) -> Vec<Key> {
+        let is_short = |it: serve::Shipment| it.terms.keeping != serve::Keeping::Plain;
+        match self.shipment().is_some_and(is_short) {
+            true => self.keys_of_rows(),
+            false => Vec::new(),
         }
     }
 
@@ -276,10 +286,10 @@ impl Message {
                     .collect();
                 &pulled[..]
             }
-            Body::Serve(serve::Item::Request(
-                _,
-                serve::Request::Replica(serve::ToReplica::Store(store)),
-            )) => std::slice::from_ref(&store.delta.parcel),
+            _ if let Some(shipment) = self.shipment() => {
+                pulled = Vec::from_iter(shipment.loads.iter().map(|it| it.delta.parcel.clone()));
+                &pulled[..]
+            }
             Body::Request(ReplicaRequest::Mend(parcel)) => std::slice::from_ref(parcel),
             _ => {
                 let kind = self.kind();

@@ -23,7 +23,7 @@ use crate::leases::LeaseMessage;
 use crate::message_kinds::message_kinds;
 use crate::pairs::Pairing;
 use crate::readiness::{PartitionState, PreviousOwners};
-use crate::serve::{CopyNews, Item, Reply, Request, ToReplica};
+use crate::serve::{CopyNews, Item, Reply, Request, ToReplica, Word};
 use crate::steps::Steps;
 use crate::store::{Commit, Digest, Lens, Parcel, Print};
 
@@ -101,7 +101,7 @@ message_kinds! {
         Body::Serve(Item::Request(_, Request::Number(_) | Request::NumberInTurn(_))) => Number: "number",
         Body::Serve(Item::Request(_, Request::Save(_) | Request::SaveInTurn(_))) => Save: "save",
         Body::Serve(Item::Request(_, Request::Roll)) => Roll: "roll",
-        Body::Serve(Item::Request(_, Request::Replica(ToReplica::Store(_)))) => Store: "store",
+        Body::Serve(Item::Request(_, Request::Replica(ToReplica::Ship(_) | ToReplica::Store(_)))) => Store: "store",
         Body::Serve(Item::Request(_, Request::Replica(ToReplica::Ask(_)))) => Ask: "ask",
         Body::Serve(Item::Request(_, Request::Replica(ToReplica::List(_)))) => List: "list",
         Body::Serve(Item::Request(_, Request::Replica(ToReplica::Receipts(..)))) => AskForReceipts: "ask for receipts",
@@ -109,22 +109,22 @@ message_kinds! {
         Body::Serve(Item::Request(_, Request::Replica(ToReplica::Sync))) => Sync: "sync",
         Body::Serve(Item::Reply(_, Reply::Offer(_))) => Dots: "dots",
         Body::Serve(Item::Reply(_, Reply::Done(_))) => Done: "done",
-        Body::Serve(Item::Reply(_, Reply::Copy(CopyNews::Merged(_)))) => Merged: "merged",
-        Body::Serve(Item::Reply(_, Reply::Copy(CopyNews::Stored(_)))) => Stored: "stored",
-        Body::Serve(Item::Reply(_, Reply::Copy(CopyNews::Announced))) => Announced: "announced",
+        Body::Serve(Item::Reply(_, Reply::Copy(CopyNews::Merged(_)) | Reply::Word(Word { news: CopyNews::Merged(_), .. }))) => Merged: "merged",
+        Body::Serve(Item::Reply(_, Reply::Copy(CopyNews::Stored(_)) | Reply::Word(Word { news: CopyNews::Stored(_), .. }))) => Stored: "stored",
+        Body::Serve(Item::Reply(_, Reply::Copy(CopyNews::Announced) | Reply::Word(Word { news: CopyNews::Announced, .. }))) => Announced: "announced",
         Body::Serve(Item::Reply(_, Reply::Answer { .. })) => Answer: "answer",
         Body::Serve(Item::Reply(_, Reply::Listed(..))) => Listed: "listed",
         Body::Serve(Item::Reply(_, Reply::Receipts(_))) => Receipts: "receipts",
         Body::Serve(Item::Reply(_, Reply::Shared(_))) => Shared: "shared",
         Body::Serve(Item::Reply(_, Reply::Synced)) => Synced: "synced",
         Body::Serve(Item::Reply(_, Reply::Present { .. })) => Present: "present",
-        Body::Serve(Item::Reply(_, Reply::Unable | Reply::Stranded { .. } | Reply::Copy(CopyNews::Unable | CopyNews::Rejected))) => Unable: "unable",
+        Body::Serve(Item::Reply(_, Reply::Unable | Reply::Stranded { .. } | Reply::Copy(CopyNews::Unable | CopyNews::Rejected) | Reply::Word(Word { news: CopyNews::Unable | CopyNews::Rejected, .. }))) => Unable: "unable",
         Body::Serve(Item::Decline(..)) => Decline: "decline",
         Body::Serve(Item::Pass(..)) => Pass: "pass",
         Body::Serve(Item::Quorums(_)) => Quorums: "quorums",
         Body::Serve(Item::HandOver(..) | Item::AreAddsAnswered(..) | Item::ShowState) => HandOver: "hand over",
         Body::Serve(Item::HandedOver(_) | Item::AddsAnswered(..)) => HandedOver: "handed over",
-        Body::Serve(Item::Reply(_, Reply::Again(_) | Reply::NotTheKeeper | Reply::Moved(_) | Reply::TooLate | Reply::Copy(CopyNews::Moved(_) | CopyNews::TooLate))) => Again: "again",
+        Body::Serve(Item::Reply(_, Reply::Again(_) | Reply::NotTheKeeper | Reply::Moved(_) | Reply::TooLate | Reply::Copy(CopyNews::Moved(_) | CopyNews::TooLate) | Reply::Word(Word { news: CopyNews::Moved(_) | CopyNews::TooLate, .. }))) => Again: "again",
         Body::Serve(Item::Request(_, Request::Sift { .. }) | Item::Found(..) | Item::Earlier(..)) => Sift: "sift",
         Body::Serve(Item::Reply(_, Reply::Sifted(_))) => Sifted: "sifted",
         Body::Serve(Item::Free(..)) => Free: "free",

@@ -49,7 +49,7 @@ pub(crate) fn added_to(needs: &[Need]) -> impl Iterator<Item = (&Field, u32)> {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct ReportWanted {
     pub fields: SmallVec<[Field; 1]>,
-    /// The digest of the report that the home has already, and need not be sent.
+    /// The digest of the report that the home has already, and need not be sent, or that of the copy from which it made that.
     pub known: Digest,
 }
 
@@ -60,13 +60,17 @@ pub(crate) fn report(
     fields: &[Field],
     delta: &Row,
 ) -> Result<Option<Row>, StoreUnavailable> {
-    let partition = turn.partition_of(key);
-    let state = turn.partitions.of(partition);
-    if !state.is_owner || state.readiness == Readiness::WriteOnly {
+    if !is_fit(turn, key) {
         return Ok(None);
     }
     let own = reported_part(&turn.store.row(key)?.hiding_moves(), fields);
     Ok(Some(own.merge(&reported_part(delta, fields))))
+}
+
+fn is_fit(turn: &Turn, key: &Key) -> bool {
+    let state = turn.partitions.of(turn.partition_of(key));
+    let is_unfit = !state.is_owner || state.readiness == Readiness::WriteOnly;
+    !is_unfit
 }
 
 /// The part of a row that a report on these fields has.
@@ -102,6 +106,10 @@ impl Saved {
 }
 
 impl ReportWanted {
+    pub(crate) fn bytes(&self) -> usize {
+        size_of::<Digest>() + self.fields.iter().map(|it| it.len() + 2).sum::<usize>()
+    }
+
     /// What an owner that is not fit to report has of the fields. That can show a quantity to be in doubt, though it adds nothing to one.
     pub(crate) fn objection(
         &self,
@@ -122,6 +130,9 @@ impl ReportWanted {
         key: &Key,
         delta: &Row,
     ) -> Result<Option<Bytes>, StoreUnavailable> {
+        if is_fit(turn, key) && turn.store.digest(key)? == self.known {
+            return Ok(Some(Bytes::new()));
+        }
         let encoded =
             report(turn, key, &self.fields, delta)?.map(|report| Bytes::from(report.encode()));
         Ok(encoded.map(

@@ -180,7 +180,7 @@ impl Writing {
                 (
                     Save {
                         claim,
-                        delta,
+                        delta: delta.into(),
                         w: serve::Quorum::new(route.w, route.is_lowered),
                         reported,
                         waited: Duration::ZERO,

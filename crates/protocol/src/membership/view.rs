@@ -183,7 +183,6 @@ impl View {
     }
 
     /// It rises with each new ring, and so whenever the [sets of owners](cartwheel_ring::OwnerSet) are numbered anew.
-    #[allow(dead_code)]
     pub fn ring_number(&self) -> u32 {
         self.ring_number
     }

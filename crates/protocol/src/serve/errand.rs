@@ -115,6 +115,7 @@ impl Errand {
                 since,
                 id,
                 is_at_home: false,
+                count: 1,
             },
             partition,
             w,
@@ -277,10 +278,11 @@ impl Errand {
         if let Some(home) = issuer.or_else(|| self.next_home(turn, bytes, Duty::Untimed)) {
             if self.is_for_keeper(turn, home)
                 && self.turn_had_at.take_if(|it| *it != home).is_some()
-                && let Some(dots) = save.delta.parcel.open()
+                && let Some(dots) = save.delta.row()
             {
                 let key = save.delta.parcel.key.clone();
-                turn.peers.send(home, Item::Earlier(key, dots.into()));
+                turn.peers
+                    .send(home, Item::Earlier(key, dots.clone().into()));
             }
             let waited = self.age(turn.now);
             let claim = save.claim.clone().filter(|_| self.saves == 0);

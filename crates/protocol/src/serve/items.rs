@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use cartwheel_causal::{Allocation, Dot, Dots, Field, Need, Row, Stamp, Timestamp};
 use cartwheel_ring::{Key, NodeId, Partition};
 use serde::{Deserialize, Serialize};
@@ -10,6 +9,7 @@ use smallvec::SmallVec;
 
 pub(crate) use super::peers::failed_holders::Company;
 use super::read::receipts::Tips;
+use super::{Remark, SharedDelta, Shipment, Word};
 use crate::Time;
 use crate::expiry::{Belief, Evidence, Renewal, Witness};
 use crate::idempotency::{IdempotencyId, KeyedRequest, Receipts};
@@ -163,6 +163,8 @@ pub(crate) enum ToReplica {
     },
     /// "Reply when you have written something to your disk."
     Sync,
+    /// Answered by [`Reply::Word`]. Since level 13.
+    Ship(Shipment),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -202,6 +204,7 @@ pub(crate) enum Reply {
     NotTheKeeper,
     /// An owner has said [`CopyNews::TooLate`], and the home has given the delta up.
     TooLate,
+    Word(Word),
 }
 
 /// How a write ended, as a home that offered it dots is told.
@@ -370,7 +373,8 @@ impl From<Checks> for u8 {
 
 impl Delta {
     pub fn bytes(&self) -> usize {
-        self.parcel.bytes() + self.issuers_dead.encode().len()
+        let dead = Some(&self.issuers_dead).filter(|it| !it.is_empty());
+        self.parcel.bytes() + dead.map_or(0, |it| it.encode().len())
     }
 }
 
@@ -378,7 +382,7 @@ impl Delta {
 pub(crate) struct Save {
     /// Only the first home that is sent the delta gets it, since no later one could keep it from being saved.
     pub claim: Option<Claim>,
-    pub delta: Delta,
+    pub delta: SharedDelta,
     pub w: Quorum,
     /// The fields whose quantities a client is to be told.
     pub reported: SmallVec<[Field; 1]>,
@@ -443,10 +447,10 @@ pub(crate) struct Outlines {
     pub at_home: Row,
 }
 
-/// A delta to merge, and to confirm once it is on disk.
+/// A [`Shipment`] of one load, below level 13.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Store {
-    pub delta: Delta,
+    pub delta: SharedDelta,
     pub keeping: Keeping,
     /// A node that is no owner is sent it too.
     pub has_stand_in: bool,
@@ -469,7 +473,7 @@ pub(crate) enum Keeping {
     },
 }
 
-/// How far a replica has got with a [`Store`].
+/// How far a replica has got with a load.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum CopyNews {
     /// It is in memory. Only the home itself says so, and either end of a lease whose disk is slow.
@@ -507,16 +511,11 @@ pub(crate) struct Stored {
     pub acknowledgement: Acknowledgement,
     /// As [`CopyNews::Announced`], which then does not follow.
     pub is_announced: bool,
-    /// As [`ReportWanted::news`] and [`ReportWanted::objection`].
-    pub report: Option<Bytes>,
-    pub objection: Option<Box<Row>>,
-    pub clock: Timestamp,
-    pub outline: Option<Box<Row>>,
-    pub not_dead: Row,
+    pub remark: Remark,
 }
 
 /// Who it is that has a delta.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Acknowledgement {
     pub run: Id,
     /// The digest of the owners that the node believes in, if it votes.

@@ -26,6 +26,7 @@ mod replica;
 mod reverts;
 mod route;
 mod scope;
+mod shipping;
 mod turn;
 mod wake;
 
@@ -35,7 +36,7 @@ use cartwheel_ring::{Key, NodeId};
 
 pub(crate) use self::errand::{Errand, Untaken};
 use self::holdings::Holdings;
-use self::home::{Batches, Handing, Numbering, Saving, Step, Turns};
+use self::home::{Handing, Numbering, Saving, Step, Turns};
 pub(crate) use self::inspection::Inspection;
 pub(crate) use self::items::*;
 pub(crate) use self::keepers::{Handover, Keepers, Unanswered};
@@ -45,6 +46,7 @@ pub(crate) use self::poll::{Outlook, Poll};
 pub(crate) use self::read::{Cause, Reading, Repair, quorum};
 use self::replica::Replica;
 use self::reverts::Reverts;
+pub(crate) use self::shipping::{Places, Remark, SharedDelta, Shipment, Terms, Word};
 pub(crate) use self::turn::Turn;
 pub(crate) use self::wake::Wake;
 use crate::message::Id;
@@ -56,7 +58,6 @@ pub(crate) struct Serve {
     turns: Turns,
     handing: Handing,
     numbering: Numbering,
-    batches: Batches,
     saving: Saving,
     reverts: Reverts,
     replica: Replica,
@@ -127,16 +128,12 @@ impl Serve {
             Item::Reply(tag, reply) => {
                 turn.peers.settle(from, tag, &reply);
                 match reply {
-                    Reply::Copy(news) => self.saving.hear(turn, from, tag, news),
-                    Reply::Present { .. } | Reply::Synced => {}
-                    reply => {
-                        let Some(saved) = self.batches.pass_on(turn, (from, tag), &reply) else {
-                            return Some((tag, reply));
-                        };
-                        for (entry, tag) in saved {
-                            (self.numbering).close(turn, entry, tag, Outcome::SavedWithOffer);
-                        }
+                    Reply::Word(word) => self.saving.hear(turn, from, tag, &word),
+                    Reply::Copy(news) => {
+                        (self.saving).hear(turn, from, tag, &Word::of(Places::only(0), news))
                     }
+                    Reply::Present { .. } | Reply::Synced => {}
+                    reply => return Some((tag, reply)),
                 }
             }
             Item::Free(id, partitions) => {
@@ -148,7 +145,7 @@ impl Serve {
             Item::Decline(tag, outcome) => {
                 self.turns.withdraw((from, tag));
                 self.numbering.close(turn, from, tag, outcome);
-                self.batches.call_off(turn, &mut self.saving, (from, tag));
+                self.saving.call_off(turn, (from, tag));
             }
             Item::Alarm(concern, audience) => turn.peers.probe_audience(concern, audience),
             Item::Unfollow(scope) => turn.peers.excuse(from, Some(scope)),
@@ -194,10 +191,7 @@ impl Serve {
     fn take_step(&mut self, turn: &mut Turn, asker @ (entry, tag): (NodeId, Tag), step: Step) {
         match step {
             Step::Number(ask) => self.numbering.ask(turn, entry, tag, ask),
-            Step::Save(save) => {
-                self.batches
-                    .add(turn, &mut self.saving, &mut self.numbering, asker, save)
-            }
+            Step::Save(save) => self.saving.add(turn, asker, save),
         }
     }
 
@@ -207,20 +201,14 @@ impl Serve {
         self.holdings.follow_peers(turn, is_reviewing);
         self.replica.confirm(turn, &self.holdings);
         self.numbering.advance(turn, is_reviewing);
-        self.saving.advance(turn, is_reviewing);
-        while let Some((entry, tag, outcome)) = self.saving.take_finished() {
-            self.numbering.close(turn, entry, tag, outcome);
-        }
-        while let Some(key) = self.saving.take_traced() {
-            self.numbering.note_traced(key);
-        }
+        self.saving.advance(turn, &mut self.numbering, is_reviewing);
     }
 
     /// Does once what all the events of a turn can share.
     pub fn end_turn(&mut self, turn: &mut Turn) {
         self.follow_disk(turn);
-        // A delta is merged or parked as the node takes its own `Store`, and this is called again after that.
-        if self.batches.is_empty() && turn.peers.is_quiet() {
+        // A delta is merged or parked as the node takes its own shipment, and this is called again after that.
+        if !self.saving.has_arrivals() && turn.peers.is_quiet() {
             for (asker, step) in
                 self.turns
                     .take_next(turn, &self.numbering, &self.saving, &self.replica)
@@ -228,8 +216,7 @@ impl Serve {
                 self.take_step(turn, asker, step);
             }
         }
-        self.batches
-            .end_turn(turn, &mut self.saving, &mut self.numbering);
+        self.saving.end_turn(turn, &mut self.numbering);
         self.handing.end_turn(turn, &mut self.saving);
         self.numbering.end_turn(turn);
         self.holdings.announce(turn);
@@ -274,7 +261,7 @@ impl Serve {
 
     /// Stops saving. The entries must be able to tell, by the end of their sessions.
     pub fn forget_writes(&mut self) {
-        (self.turns, self.batches, self.saving) = Default::default();
+        (self.turns, self.saving) = Default::default();
     }
 
     /// This node has found that it was put back to a memory snapshot.

@@ -92,6 +92,7 @@ impl Poll {
                 since: turn.now,
                 id,
                 is_at_home: false,
+                count: 1,
             },
             partitions: partitions.into(),
             owners,

@@ -169,8 +169,10 @@ impl Cluster {
                     self.name(host),
                     format!("{:?}", work.message)
                 );
-                if let Some((&home, key)) = from.zip(work.message.key_of_short_write()) {
-                    self.note_announcers(key, [home, host]);
+                if let Some(&home) = from {
+                    for key in work.message.keys_of_short_writes() {
+                        self.note_announcers(&key, [home, host]);
+                    }
                 }
                 self.node_mut(host).work(now, work);
             }

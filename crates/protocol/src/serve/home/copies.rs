@@ -22,6 +22,7 @@ use crate::serve::{
 use crate::timing::ACKNOWLEDGEMENT_LIFE;
 use crate::timing::serve::{ASK_AGAIN_AFTER, HUNG_PATIENCE, LONG_ROUND_TRIP, PATIENCE};
 
+#[derive(Clone)]
 pub(super) struct Copies {
     pub asked: Quorum,
     pub w: usize,
@@ -41,6 +42,7 @@ pub(super) struct Copies {
 }
 
 /// A node that has the write, or is to.
+#[derive(Clone)]
 pub(super) struct Target {
     pub node: NodeId,
     life: Life,

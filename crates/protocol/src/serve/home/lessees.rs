@@ -23,7 +23,7 @@ use crate::{Map, Time};
 type Process = (NodeId, Id);
 
 /// What one write knows of leases.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Lessees {
     have_it: SmallVec<[Process; 3]>,
     lacking: Vec<Lease>,
@@ -31,6 +31,7 @@ pub(super) struct Lessees {
     on_disks: Option<(Time, Saved)>,
 }
 
+#[derive(Clone)]
 struct Lease {
     grantor: Process,
     lessee: Process,

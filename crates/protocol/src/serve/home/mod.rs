@@ -1,6 +1,5 @@
 //! What a node does as the home of a write: it offers dots, and saves the delta that the entry makes with them.
 
-mod batches;
 mod copies;
 mod grants;
 mod handing;
@@ -11,11 +10,12 @@ mod offers;
 mod saving;
 mod seconding;
 mod sequels;
+mod shipment;
 mod stamping;
 mod turns;
 mod witnesses;
+mod write;
 
-pub(super) use self::batches::Batches;
 pub(super) use self::handing::Handing;
 pub(super) use self::numbering::Numbering;
 pub(super) use self::saving::Saving;

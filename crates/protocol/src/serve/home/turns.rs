@@ -98,14 +98,14 @@ impl Step {
     /// A read does that before it is answered, so the edit that holds the key may be waiting for it.
     fn only_saves_an_expiry(&self) -> bool {
         let is_expiry = |delta: &Row| delta.key_type().is_none() && shown_expiries(delta).is_some();
-        matches!(self, Self::Save(save) if save.delta.parcel.open().is_some_and(|it| is_expiry(&it)))
+        matches!(self, Self::Save(save) if save.delta.row().is_some_and(is_expiry))
     }
 
     /// A merge that finds its lines changed claims them anew, and has yet to move them.
     fn keeps_the_turn(&self) -> bool {
         match self {
             Self::Number(_) => true,
-            Self::Save(save) => (save.delta.parcel.open()).is_some_and(|it| it.is_only_a_claim()),
+            Self::Save(save) => save.delta.row().is_some_and(Row::is_only_a_claim),
         }
     }
 

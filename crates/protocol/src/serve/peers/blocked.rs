@@ -1,6 +1,7 @@
 //! The requests that wait for one peer's credit, and how far they hold up the node's other clients.
 
 use std::collections::BTreeSet;
+use std::ops::{Add, Sub};
 
 use cartwheel_channel::Track;
 
@@ -12,25 +13,29 @@ const SPARED_WRITES: usize = 512;
 #[derive(Default)]
 pub(super) struct Blocked {
     by_track: [BTreeSet<Waiter>; Track::ALL.len()],
-    /// Those whose home is this node.
+    /// The requests that those stand for, and the ones whose home is this node.
+    all: usize,
     writes: usize,
 }
 
 impl Blocked {
     pub fn insert(&mut self, track: Track, waiter: Waiter) {
-        let is_new = self.by_track[track as usize].insert(waiter);
-        self.writes += usize::from(is_new && waiter.is_at_home);
+        if self.by_track[track as usize].insert(waiter) {
+            self.count(waiter, usize::add);
+        }
     }
 
     pub fn remove(&mut self, waiter: Waiter) {
-        for waiters in &mut self.by_track {
-            self.writes -= usize::from(waiters.remove(&waiter) && waiter.is_at_home);
+        for track in 0..self.by_track.len() {
+            if self.by_track[track].remove(&waiter) {
+                self.count(waiter, usize::sub);
+            }
         }
     }
 
     pub fn pop(&mut self, track: Track) -> Option<Waiter> {
         let oldest = self.by_track[track as usize].pop_first()?;
-        self.writes -= usize::from(oldest.is_at_home);
+        self.count(oldest, usize::sub);
         Some(oldest)
     }
 
@@ -38,8 +43,10 @@ impl Blocked {
         self.by_track.iter().all(BTreeSet::is_empty)
     }
 
-    fn len(&self) -> usize {
-        self.by_track.iter().map(BTreeSet::len).sum()
+    fn count(&mut self, waiter: Waiter, change: fn(usize, usize) -> usize) {
+        let count = usize::from(waiter.count);
+        self.all = change(self.all, count);
+        self.writes = change(self.writes, count * usize::from(waiter.is_at_home));
     }
 }
 
@@ -56,8 +63,8 @@ impl Backlog {
     pub(super) fn of<'a>(peers: impl Iterator<Item = &'a Blocked>) -> Self {
         let (mut all, mut left_out) = (0, 0);
         for blocked in peers {
-            all += blocked.len();
-            left_out = left_out.max(blocked.len() - blocked.writes.saturating_sub(SPARED_WRITES));
+            all += blocked.all;
+            left_out = left_out.max(blocked.all - blocked.writes.saturating_sub(SPARED_WRITES));
         }
         Self {
             counted: all - left_out,
@@ -79,6 +86,7 @@ mod tests {
                 since: Time::default(),
                 id: Id(number),
                 is_at_home: number < writes,
+                count: 1,
             };
             (0..2).for_each(|_| blocked.insert(Track::Quick, waiter));
         }

@@ -30,7 +30,7 @@ use self::holders::KnownHolders;
 use self::probes::NextSweep;
 use self::quorums::KnownQuorums;
 pub(crate) use self::quorums::Quorums;
-use super::{Concern, CopyNews, Item, Reply, Request, State, Tag, ToReplica};
+use super::{Concern, CopyNews, Item, Reply, Request, State, Tag, ToReplica, Word};
 use crate::message::Id;
 use crate::timing::health::LONGEST_PRESUMED_ROUND_TRIP;
 use crate::timing::serve::{
@@ -112,6 +112,8 @@ pub(crate) struct Waiter {
     pub id: Id,
     /// This node is its home, and not its entry.
     pub is_at_home: bool,
+    /// How many clients' requests it stands for.
+    pub count: u16,
 }
 
 #[derive(Default)]
@@ -505,9 +507,10 @@ impl Peers {
             {
                 Duty::Numbering
             }
-            (Request::Replica(ToReplica::Store(_) | ToReplica::Sync), Track::Quick) => {
-                Duty::Storing
-            }
+            (
+                Request::Replica(ToReplica::Ship(_) | ToReplica::Store(_) | ToReplica::Sync),
+                Track::Quick,
+            ) => Duty::Storing,
             (Request::Replica(_), Track::Quick) => Duty::Reading,
             _ => Duty::Untimed,
         };
@@ -590,8 +593,16 @@ impl Peers {
     /// To be shown every reply, whether or not its request is still under way.
     pub fn settle(&mut self, from: NodeId, tag: Tag, reply: &Reply) {
         let duties: &[Duty] = match reply {
-            Reply::Stranded { .. } | Reply::Copy(CopyNews::Merged(_) | CopyNews::Announced) => &[],
-            Reply::Copy(_) | Reply::Synced => &[Duty::Storing, Duty::Untimed],
+            Reply::Stranded { .. }
+            | Reply::Word(Word {
+                is_partial: true, ..
+            }) => &[],
+            Reply::Copy(news) | Reply::Word(Word { news, .. })
+                if matches!(news, CopyNews::Merged(_) | CopyNews::Announced) =>
+            {
+                &[]
+            }
+            Reply::Copy(_) | Reply::Word(_) | Reply::Synced => &[Duty::Storing, Duty::Untimed],
             Reply::Offer(_) => &[Duty::Numbering, Duty::Untimed],
             Reply::Done(_) | Reply::Again(_) | Reply::Moved(_) | Reply::TooLate => &[Duty::Untimed],
             Reply::Present { has_moved_in } => {

@@ -7,7 +7,7 @@ use cartwheel_ring::NodeId;
 
 use crate::Time;
 use crate::serve::holdings::Holdings;
-use crate::serve::{CopyNews, Reply, Tag, Turn, Version};
+use crate::serve::{CopyNews, Places, Reply, Tag, Turn, Version, Word};
 use crate::store::StoreUnavailable;
 use crate::timing::leases::SLOW_SYNC;
 
@@ -22,7 +22,7 @@ pub(super) struct Confirming {
     slow: usize,
     /// With the timekeeper's question.
     untimed: VecDeque<(u64, Waiting)>,
-    unannounced: BTreeMap<Version, Vec<(NodeId, Tag)>>,
+    unannounced: BTreeMap<Version, Vec<(NodeId, Tag, Places)>>,
 }
 
 struct Waiting {
@@ -53,10 +53,14 @@ impl Confirming {
         if !self.has_room() {
             return Err(StoreUnavailable);
         }
-        let waiting = Waiting { to, reply, holding };
-        self.unsynced
-            .push_back((turn.store.latest_batch(), turn.now, waiting));
+        self.push(turn, to, reply, holding);
         Ok(())
+    }
+
+    /// The same, for a request that found room as it began.
+    pub fn push(&mut self, turn: &Turn, to: (NodeId, Tag), reply: Reply, holding: Option<Version>) {
+        let waiting = Waiting { to, reply, holding };
+        (self.unsynced).push_back((turn.store.latest_batch(), turn.now, waiting));
     }
 
     pub fn advance(&mut self, turn: &mut Turn, holdings: &Holdings) {
@@ -78,8 +82,9 @@ impl Confirming {
             .first_entry()
             .filter(|it| holdings.is_announced(*it.key()))
         {
-            for (to, tag) in first.remove() {
-                turn.peers.reply(to, tag, Reply::Copy(CopyNews::Announced));
+            for (to, tag, places) in first.remove() {
+                let word = Word::of(places, CopyNews::Announced);
+                (turn.peers).reply(to, tag, word.into_reply(turn.settings.level));
             }
         }
     }
@@ -91,48 +96,25 @@ impl Confirming {
             && turn.now - *since >= SLOW_SYNC
         {
             self.slow += 1;
-            if let Reply::Copy(CopyNews::Stored(stored)) = &waiting.reply
+            if let Reply::Word(word) = &waiting.reply
+                && let CopyNews::Stored(stored) = &word.news
                 && !(stored.acknowledgement.lessees.is_empty() && turn.leases.held.is_empty())
             {
-                let (to, reply) = (
-                    waiting.to,
-                    Reply::Copy(CopyNews::Merged(stored.acknowledgement.clone())),
-                );
-                self.time(
-                    turn,
-                    holdings,
-                    Waiting {
-                        to,
-                        reply,
-                        holding: None,
-                    },
-                );
+                let merged = CopyNews::Merged(stored.acknowledgement.clone());
+                self.report(turn, holdings, waiting.to, Word::of(word.places, merged));
             }
         }
     }
 
-    /// Says at once that a write is in memory.
-    pub fn report(
-        &mut self,
-        turn: &mut Turn,
-        holdings: &Holdings,
-        to: (NodeId, Tag),
-        news: CopyNews,
-    ) {
-        self.time(
-            turn,
-            holdings,
-            Waiting {
-                to,
-                reply: Reply::Copy(news),
-                holding: None,
-            },
-        );
+    /// Says at once that some loads are in memory.
+    pub fn report(&mut self, turn: &mut Turn, holdings: &Holdings, to: (NodeId, Tag), word: Word) {
+        let (reply, holding) = (Reply::Word(word), None);
+        self.time(turn, holdings, Waiting { to, reply, holding });
     }
 
     fn time(&mut self, turn: &mut Turn, holdings: &Holdings, waiting: Waiting) {
         let timekeeper = &mut turn.leases.timekeeper;
-        if matches!(waiting.reply, Reply::Copy(_)) && timekeeper.is_bound(turn.real_now) {
+        if matches!(waiting.reply, Reply::Word(_)) && timekeeper.is_bound(turn.real_now) {
             self.untimed.push_back((timekeeper.want_answer(), waiting));
         } else {
             self.send(turn, holdings, waiting);
@@ -143,18 +125,17 @@ impl Confirming {
         &mut self,
         turn: &mut Turn,
         holdings: &Holdings,
-        Waiting {
-            to,
-            mut reply,
-            holding,
-        }: Waiting,
+        Waiting { to, reply, holding }: Waiting,
     ) {
-        if let (Reply::Copy(CopyNews::Stored(stored)), Some(version)) = (&mut reply, holding) {
+        let Reply::Word(mut word) = reply else {
+            return turn.peers.reply(to.0, to.1, reply);
+        };
+        if let (CopyNews::Stored(stored), Some(version)) = (&mut word.news, holding) {
             stored.is_announced = holdings.is_announced(version);
             if !stored.is_announced {
-                self.unannounced.entry(version).or_default().push(to);
+                (self.unannounced.entry(version).or_default()).push((to.0, to.1, word.places));
             }
         }
-        turn.peers.reply(to.0, to.1, reply);
+        (turn.peers).reply(to.0, to.1, word.into_reply(turn.settings.level));
     }
 }

@@ -10,7 +10,7 @@ use cartwheel_ring::{Key, NodeId};
 
 use self::confirming::Confirming;
 use super::holdings::Holdings;
-use super::{CopyNews, Reply, Tag, ToReplica, Turn};
+use super::{CopyNews, Reply, Tag, ToReplica, Turn, Word};
 use crate::store::{Hold, StoreUnavailable};
 use crate::{Map, Time};
 
@@ -40,7 +40,11 @@ struct Job {
 impl Job {
     fn bytes(&self) -> usize {
         match &self.request {
-            ToReplica::Store(store) => store.delta.parcel.bytes(),
+            ToReplica::Ship(shipment) => shipment
+                .loads
+                .iter()
+                .map(|it| it.delta.parcel.bytes())
+                .sum(),
             ToReplica::Share { parcel, .. } => parcel.bytes(),
             _ => 0,
         }
@@ -59,7 +63,10 @@ impl Replica {
         let mut job = Job {
             from,
             tag,
-            request,
+            request: match request {
+                ToReplica::Store(store) => ToReplica::Ship((*store).into()),
+                other => other,
+            },
             hold: Hold::new(Urgency::Client),
             came: turn.now,
         };
@@ -86,11 +93,13 @@ impl Replica {
     }
 
     fn park(&mut self, me: NodeId, job: Job) {
-        if let ToReplica::Store(store) = &job.request
+        if let ToReplica::Ship(shipment) = &job.request
             && job.from == me
         {
-            let key = store.delta.parcel.key.clone();
-            self.unmerged.entry(key).or_insert(job.came);
+            for load in &shipment.loads {
+                let key = load.delta.parcel.key.clone();
+                self.unmerged.entry(key).or_insert(job.came);
+            }
         }
         self.parked_bytes += job.bytes();
         self.parked.push(job);
@@ -106,15 +115,16 @@ impl Replica {
         let &mut Job {
             from,
             tag,
-            ref request,
+            ref mut request,
             ref mut hold,
             ..
         } = job;
         let outcome = turn.attempt(hold, |turn| {
             let reply = match request {
-                ToReplica::Store(store) => {
-                    return self.store(turn, holdings, (from, tag), store);
+                ToReplica::Ship(shipment) => {
+                    return self.store(turn, holdings, (from, tag), shipment);
                 }
+                ToReplica::Store(_) => unreachable!("it has been made a shipment"),
                 ToReplica::Sync if !turn.has_disk() => Reply::Unable,
                 ToReplica::Sync => {
                     turn.store.force_batch();
@@ -139,7 +149,7 @@ impl Replica {
                     wants_aliases,
                 } => {
                     let shared = showing::share(turn, parcel, *wants_aliases)?;
-                    if !wants_aliases && turn.store.has_many_unsynced_receipts(&parcel.key) {
+                    if !*wants_aliases && turn.store.has_many_unsynced_receipts(&parcel.key) {
                         return self.confirming.defer(turn, (from, tag), shared, None);
                     }
                     shared
@@ -163,8 +173,13 @@ impl Replica {
         self.confirming.advance(turn, holdings);
     }
 
+    /// Each load counts.
     pub fn parked(&self) -> usize {
-        self.parked.len()
+        let count = |job: &Job| match &job.request {
+            ToReplica::Ship(shipment) => shipment.loads.len(),
+            _ => 1,
+        };
+        self.parked.iter().map(count).sum()
     }
 
     pub fn awaiting_time(&self) -> usize {
@@ -178,8 +193,10 @@ impl Replica {
 
 fn turn_down(turn: &mut Turn, job: &Job) {
     turn.counters.requests_turned_down += 1;
-    let reply = match job.request {
-        ToReplica::Store(_) => Reply::Copy(CopyNews::Unable),
+    let reply = match &job.request {
+        ToReplica::Ship(shipment) => {
+            Word::of(shipment.places(), CopyNews::Unable).into_reply(turn.settings.level)
+        }
         _ => Reply::Unable,
     };
     turn.peers.reply(job.from, job.tag, reply);

@@ -1,12 +1,17 @@
-//! Merging a home's delta, and what the home is told of that.
+//! Merging a home's shipment, and what the home is told of that.
 
-use cartwheel_causal::{Moves, Row};
-use cartwheel_ring::NodeId;
+use cartwheel_causal::{Moves, Timestamp};
+use cartwheel_ring::{NodeId, Partition};
+use smallvec::SmallVec;
 
 use super::Replica;
 use crate::expiry;
 use crate::serve::holdings::Holdings;
-use crate::serve::{Acknowledgement, CopyNews, Delta, Keeping, Reply, Store, Stored, Tag, Turn};
+use crate::serve::shipping::Load;
+use crate::serve::{
+    Acknowledgement, CopyNews, Delta, Keeping, Places, Remark, Reply, Shipment, Stored, Tag, Terms,
+    Turn, Version, Word,
+};
 use crate::store::StoreUnavailable;
 
 /// A copy with more gaps than writes in flight explain is missing a share of a hot key's writes, as a stand-in's
@@ -15,122 +20,188 @@ const MAX_GAPS: usize = 24;
 /// A larger delta leaves the last of the write buffer to smaller ones.
 const BULK_BYTES: usize = 64 << 10;
 
+/// Loads that have been merged, and for which one word will do.
+struct Merged {
+    acknowledgement: Acknowledgement,
+    /// The version of the node's state that tells of them, if they are short.
+    holding: Option<Version>,
+    places: Places,
+    exceptions: Vec<(u8, Remark)>,
+}
+
 impl Replica {
-    /// Fails if it has to wait for the device: to read, or to make room.
+    /// Leaves the shipment the loads that have to wait for the device, to read or to make room. Fails if there are any.
     pub(super) fn store(
         &mut self,
         turn: &mut Turn,
         holdings: &mut Holdings,
         home @ (from, tag): (NodeId, Tag),
-        Store {
-            delta,
-            keeping,
-            has_stand_in,
+        Shipment { terms, loads, .. }: &mut Shipment,
+    ) -> Result<(), StoreUnavailable> {
+        for &lessee in &terms.revoke {
+            turn.counters.leases_revoked += u64::from(turn.leases.granted.revoke(lessee, turn.now));
+        }
+        if !(turn.has_disk() && self.confirming.has_room()) {
+            return Err(StoreUnavailable);
+        }
+        let (clock, mut refusals) = (turn.time().time, Vec::new());
+        let mut merged = SmallVec::<[Merged; 1]>::new();
+        loads.retain(|load| {
+            let partition = turn.partition_of(&load.delta.parcel.key);
+            let remark = match self.merge(turn, terms, (load, partition), clock) {
+                Err(StoreUnavailable) => return true,
+                Ok(Ok(remark)) => remark,
+                Ok(Err(news)) => {
+                    refusals.push(Word::of(Places::only(load.place), news));
+                    return false;
+                }
+            };
+            let holding = match terms.keeping {
+                Keeping::Holding { backer, audience } => {
+                    Some(holdings.hold(turn, partition, backer, audience))
+                }
+                Keeping::Plain => None,
+            };
+            let acknowledgement = acknowledgement(turn, partition);
+            let known = (merged.iter()).position(|it| it.acknowledgement == acknowledgement);
+            let number = known.unwrap_or_else(|| {
+                merged.push(Merged {
+                    acknowledgement,
+                    holding,
+                    places: Places::default(),
+                    exceptions: Vec::new(),
+                });
+                merged.len() - 1
+            });
+            let alike = &mut merged[number];
+            alike.places.add(load.place);
+            alike.holding = alike.holding.max(holding);
+            if !remark.is_usual() {
+                alike.exceptions.push((load.place, remark));
+            }
+            false
+        });
+
+        let mut to_come = refusals.len() + merged.len() + loads.len();
+        let mut is_partial = || {
+            to_come -= 1;
+            to_come > 0
+        };
+        for mut word in refusals {
+            word.is_partial = is_partial();
+            (turn.peers).reply(from, tag, word.into_reply(turn.settings.level));
+        }
+        for Merged {
+            acknowledgement,
+            holding,
+            places,
+            exceptions,
+        } in merged
+        {
+            if from == turn.me {
+                let word = Word::of(places, CopyNews::Merged(acknowledgement.clone()));
+                self.confirming.report(turn, holdings, home, word);
+            }
+            let stored = Stored {
+                acknowledgement,
+                is_announced: false,
+                remark: Remark::usual(clock),
+            };
+            let word = Word {
+                places,
+                is_partial: is_partial(),
+                news: CopyNews::Stored(stored.into()),
+                exceptions,
+            };
+            self.confirming.push(turn, home, Reply::Word(word), holding);
+        }
+        loads.is_empty().then_some(()).ok_or(StoreUnavailable)
+    }
+
+    /// Gives news of its own for a load that it turns back.
+    fn merge(
+        &mut self,
+        turn: &mut Turn,
+        terms: &Terms,
+        (load, partition): (&Load, Partition),
+        clock: Timestamp,
+    ) -> Result<Result<Remark, CopyNews>, StoreUnavailable> {
+        let Load {
             is_doubted,
             belief,
             report,
-            revoke,
-        }: &Store,
-    ) -> Result<(), StoreUnavailable> {
+            ..
+        } = load;
         let Delta {
             parcel,
             issuers_dead,
             checks,
-        } = delta;
-        let (key, partition) = (&parcel.key, turn.partition_of(&parcel.key));
-        for &lessee in revoke {
-            turn.counters.leases_revoked += u64::from(turn.leases.granted.revoke(lessee, turn.now));
-        }
-        let has_room = turn.store.has_room()
-            && (parcel.bytes() <= BULK_BYTES || turn.store.has_room_for_bulk());
-        if !(has_room && turn.has_disk() && self.confirming.has_room()) {
+        } = &*load.delta;
+        let key = &parcel.key;
+        if !turn.store.has_room()
+            || (parcel.bytes() > BULK_BYTES && !turn.store.has_room_for_bulk())
+        {
             return Err(StoreUnavailable);
         }
-        let Some(row) = parcel.open() else {
+        let Some(row) = load.delta.row() else {
             turn.counters.declined_malformed += 1;
-            turn.peers.reply(from, tag, Reply::Copy(CopyNews::Rejected));
-            return Ok(());
+            return Ok(Err(CopyNews::Rejected));
         };
         if checks.may_follow_a_merge
             && let copy = turn.store.row(key)?
             && copy.has_moves()
-            && let spared = Moves::of(&copy).sparing(&row)
+            && let spared = Moves::of(&copy).sparing(row)
             && !spared.is_empty()
         {
-            let news = CopyNews::Moved(spared.into());
-            turn.peers.reply(from, tag, Reply::Copy(news));
-            return Ok(());
+            return Ok(Err(CopyNews::Moved(spared.into())));
         }
-        if checks.needs_a_second && expiry::Renewal::is_too_late(&*turn.store.row(key)?, &row) {
-            turn.peers.reply(from, tag, Reply::Copy(CopyNews::TooLate));
-            return Ok(());
+        if terms.needs_a_second && expiry::Renewal::is_too_late(&*turn.store.row(key)?, row) {
+            return Ok(Err(CopyNews::TooLate));
         }
         // A report must have the aliases.
         let aliases = turn.file_receipts(key, &parcel.receipts)?;
-        let news = report.as_ref().map(|report| report.news(turn, key, &row));
-        let news = news.transpose()?.flatten();
-        let (copy, clock) = (turn.store.row(key)?, turn.time().time);
-        let is_doubted = *is_doubted || expiry::doubts(&copy, &row, *belief, || clock);
-        let outline = is_doubted.then(|| Box::new(expiry::outline(&copy)));
-        let row = expiry::with_followers(&copy, row);
-        let merged = turn.merge(parcel, &row, &aliases)?;
+        let mut remark = Remark::usual(clock);
+        if let Some(report) = report {
+            remark.report = report.news(turn, key, row)?;
+        }
+        let copy = turn.store.row(key)?;
+        let is_doubted = *is_doubted || expiry::doubts(&copy, row, *belief, || clock);
+        remark.outline = is_doubted.then(|| Box::new(expiry::outline(&copy)));
+        let is_amended = (row.live_stamps()).any(|(.., it)| it.is_some_and(|it| it.is_amended));
+        let followed = is_amended.then(|| expiry::with_followers(&copy, row.clone()));
+        drop(copy);
+        let merged = turn.merge(parcel, followed.as_ref().unwrap_or(row), &aliases)?;
         let is_hint = !turn.partitions.of(partition).is_owner;
-        if *has_stand_in {
+        if terms.has_stand_in {
             turn.store.note_delta(parcel, &merged, is_hint);
         }
         let merged = merged.row;
         turn.note_write_for_leases(partition, parcel);
         turn.counters.hints_stored += u64::from(is_hint);
-        let holding = match *keeping {
-            Keeping::Holding { backer, audience } => {
-                Some(holdings.hold(turn, partition, backer, audience))
-            }
-            Keeping::Plain => None,
-        };
         if (merged.run_count() > MAX_GAPS && merged.gaps() > MAX_GAPS)
             || merged.burial_count() > MAX_GAPS
         {
             self.ragged_keys.push(key.clone());
         }
+        remark.objection = (report.as_ref()).and_then(|it| it.objection(turn, partition, &merged));
+        if !issuers_dead.is_empty() {
+            remark.not_dead = issuers_dead.without(&merged.dead());
+        }
+        Ok(Ok(remark))
+    }
+}
 
+fn acknowledgement(turn: &Turn, partition: Partition) -> Acknowledgement {
+    let ring = turn.view.ring();
+    let owners = ring.owners_of(ring.owner_set(partition));
+    let partners = turn.partitions.pairs.promised(partition);
+    Acknowledgement {
+        run: turn.run,
         // An owner that does not vote yet may be one that readers do not know to ask: it is new, or its
         // disk is old and so is its ring.
-        let (votes, owners) = (turn.votes_in(partition), turn.view.ring().owners(partition));
-        let partners = turn.partitions.pairs.promised(partition);
-        let acknowledgement = Acknowledgement {
-            run: turn.run,
-            owners: votes.then(|| owners.digest()),
-            is_vouched_for: turn.is_vouched_for(&owners),
-            lessees: turn.leases.granted.holders(partition, turn.steady_now),
-            promised: Vec::from_iter(partners.iter().map(|it| (*it, turn.peers.run(*it)))),
-        };
-        if from == turn.me {
-            self.confirming.report(
-                turn,
-                holdings,
-                home,
-                CopyNews::Merged(acknowledgement.clone()),
-            );
-        }
-        let stored = Stored {
-            acknowledgement,
-            is_announced: false,
-            report: news,
-            clock,
-            outline,
-            objection: report
-                .as_ref()
-                .and_then(|report| report.objection(turn, partition, &merged)),
-            not_dead: match issuers_dead.is_empty() {
-                true => Row::default(),
-                false => issuers_dead.without(&merged.dead()),
-            },
-        };
-        self.confirming.defer(
-            turn,
-            home,
-            Reply::Copy(CopyNews::Stored(Box::new(stored))),
-            holding,
-        )
+        owners: turn.votes_in(partition).then(|| owners.digest()),
+        is_vouched_for: turn.is_vouched_for(owners),
+        lessees: turn.leases.granted.holders(partition, turn.steady_now),
+        promised: Vec::from_iter(partners.iter().map(|it| (*it, turn.peers.run(*it)))),
     }
 }
