@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cartwheel_causal::{Dot, Row};
+use cartwheel_causal::{Absorbed, Dot, Row};
 use cartwheel_expiry::Epitaph;
 use cartwheel_ring::{Key, Space};
 
 use super::{Digest, Parcel, SetAside, Store, StoreUnavailable, layout, values_among};
 use crate::expiry::is_involved;
+
+type Values = Vec<(Dot, Bytes)>;
 
 /// A copy, after a merge.
 pub(crate) struct Merged {
@@ -40,62 +42,83 @@ impl Store {
             let slot = self.slot(id)?;
             (slot.digest(), slot.row().clone())
         };
-        let page = (key.space() == Space::Object).then(|| incoming.as_page_for(&old));
+        let is_object = key.space() == Space::Object;
+        let page = is_object.then(|| incoming.as_page_for(&old));
         let incoming = page.as_ref().unwrap_or(incoming);
-        let (mut row, mut had_collision) = old.merge_keeping_both(incoming);
-        let mut moved = Vec::new();
-        if key.space() == Space::Object {
-            let rehashed = self.with_hashes_of_rivals(parcel, &old, incoming, had_collision)?;
-            if let Some((old, incoming)) = &rehashed {
-                (row, had_collision) = old.merge_keeping_both(incoming);
-                moved = self.moved_values(parcel, old, incoming)?;
-            }
-            row = row.bounding_hashes();
-            if level < crate::Level::V13 {
-                row = row.without_sums();
-            }
-        } else {
-            row = row.ending_reprieves().unwrap_or(row);
-        }
-        let mut row = tidied(row);
-        if self.feed.level >= Some(crate::Level::V13)
-            && let Some(epitaph) = Epitaph::of_an_old_sweep(&old).filter(|_| row != *old)
-        {
-            row = row.merge(&epitaph.saving());
-        }
-        if let Some(epitaph) = Epitaph::owed_by(&row) {
-            row = row.merge(&epitaph.saving());
-        }
-        if !(old.receipts().is_empty() && incoming.receipts().is_empty()) {
-            row = row.with_receipts(old.receipts().or(&parcel.receipts.dots()));
-            self.has_receipts = true;
-        }
-        let row = Arc::new(row);
-        if row == old {
-            return Ok(Merged {
-                row,
-                changed: false,
-                had_collision,
-                set_aside: Vec::new(),
-            });
-        }
         // Repair may bring news of deaths without the name, which this copy must keep for what is still live.
         let named = (!key.has_name()).then(|| self.with_name(key)).transpose()?;
         let key = named.as_ref().unwrap_or(key);
+        let object = is_object
+            .then(|| self.merged_object(level, parcel, &old, incoming))
+            .transpose()?;
         let set_aside = match old.may_strand(incoming) {
             true => self.set_aside_stranded(level, (before, &old), (parcel, incoming))?,
             false => Vec::new(),
         };
-        if is_involved(&old) || is_involved(&row) || old.has_claims() || row.has_claims() {
-            self.index_merge(key, &old, &row);
+
+        // Nothing fails from here on. The row changes in place, unless something still has it as it was.
+        let is_indexed = [&*old, incoming]
+            .iter()
+            .any(|it| is_involved(it) || it.has_claims());
+        let is_listed = self.feed.wants(is_vacant);
+        let mut shared = old.clone();
+        let old = (is_object || is_indexed || is_listed).then_some(old);
+        let row = Arc::make_mut(&mut shared);
+        let (
+            Absorbed {
+                mut changed,
+                had_collision,
+            },
+            moved,
+        ) = match object {
+            Some((merged, had_collision, moved)) => {
+                let merged = merged.with_receipts(row.receipts().clone());
+                let changed = std::mem::replace(row, merged) != *row;
+                (
+                    Absorbed {
+                        changed,
+                        had_collision,
+                    },
+                    moved,
+                )
+            }
+            None => (row.absorb(incoming), Vec::new()),
+        };
+        if changed
+            && self.feed.level >= Some(crate::Level::V13)
+            && let Some(epitaph) = old.as_deref().and_then(Epitaph::of_an_old_sweep)
+        {
+            row.merge_in(&epitaph.saving());
         }
-        if key.space() == Space::Object {
-            self.replace_values(key, parcel.values.iter().chain(&moved), &old, &row);
+        if let Some(epitaph) = Epitaph::owed_by(row) {
+            row.merge_in(&epitaph.saving());
+            changed = true;
+        }
+        if !(row.receipts().is_empty() && incoming.receipts().is_empty()) {
+            let receipts = row.receipts().or(&parcel.receipts.dots());
+            changed |= receipts != *row.receipts();
+            *row = std::mem::take(row).with_receipts(receipts);
+            self.has_receipts = true;
+        }
+        let row = shared;
+        if !changed {
+            return Ok(Merged {
+                row,
+                changed,
+                had_collision,
+                set_aside,
+            });
+        }
+        if let Some(old) = old.as_ref().filter(|_| is_indexed) {
+            self.index_merge(key, old, &row);
+        }
+        if let Some(old) = old.as_ref().filter(|_| is_object) {
+            self.replace_values(key, parcel.values.iter().chain(&moved), old, &row);
         }
         let digest = self.put_row((key, id), before, row.clone(), !is_vacant);
         self.changes.note(id, digest, self.staging.filling_batch());
         self.causes.note_change(id);
-        if self.feed.wants(is_vacant) {
+        if let Some(old) = old.filter(|_| is_listed) {
             self.list_change(key, &old, &row);
         }
         Ok(Merged {
@@ -106,13 +129,35 @@ impl Store {
         })
     }
 
+    /// Also says whether there was a collision, and gives the values that it moves.
+    fn merged_object(
+        &mut self,
+        level: crate::Level,
+        parcel: &Parcel,
+        old: &Row,
+        incoming: &Row,
+    ) -> Result<(Row, bool, Values), StoreUnavailable> {
+        let (mut row, mut had_collision) = old.merge_keeping_both(incoming);
+        let mut moved = Vec::new();
+        let rehashed = self.with_hashes_of_rivals(parcel, old, incoming, had_collision)?;
+        if let Some((old, incoming)) = &rehashed {
+            (row, had_collision) = old.merge_keeping_both(incoming);
+            moved = self.moved_values(parcel, old, incoming)?;
+        }
+        row = row.bounding_hashes();
+        if level < crate::Level::V13 {
+            row = row.without_sums();
+        }
+        Ok((row.tidied(), had_collision, moved))
+    }
+
     /// The values of the versions on either side that a collision moves, each with its new dot.
     fn moved_values(
         &mut self,
         parcel: &Parcel,
         old: &Row,
         incoming: &Row,
-    ) -> Result<Vec<(Dot, Bytes)>, StoreUnavailable> {
+    ) -> Result<Values, StoreUnavailable> {
         let mut moved = self.stored_values(&parcel.key, &old.versions_moved_by(incoming))?;
         moved.extend(values_among(
             &parcel.values,
@@ -126,7 +171,7 @@ impl Store {
         &mut self,
         key: &Key,
         moves: &[(Dot, Dot)],
-    ) -> Result<Vec<(Dot, Bytes)>, StoreUnavailable> {
+    ) -> Result<Values, StoreUnavailable> {
         let (key, mut values) = (self.nameless(key), Vec::new());
         for &(from, to) in moves {
             let value = self.staging.get(&layout::value(&self.layout, &key, from))?;
@@ -163,12 +208,4 @@ impl Store {
             }
         }
     }
-}
-
-/// A merged row, as it is stored.
-pub(super) fn tidied(row: Row) -> Row {
-    (row.ending_reprieves().unwrap_or(row))
-        .burying_idle_lowerings()
-        .burying_traces()
-        .thinning_stamps()
 }

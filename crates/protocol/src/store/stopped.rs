@@ -11,7 +11,7 @@ use cartwheel_expiry::timeline::Timeline;
 use cartwheel_ring::{Key, Members, Space};
 
 use super::layout::{self, StoredRow};
-use super::{merging::tidied, old_deadlines, old_records};
+use super::{old_deadlines, old_records};
 use crate::expiry::conversion;
 use crate::idempotency::{self, Receipt};
 use crate::membership::decode_record;
@@ -159,7 +159,7 @@ impl<'a> StoppedCluster<'a> {
         receipts.sort();
         receipts.dedup();
         Ok((
-            tidied(row.merge(&idempotency::aliases_among(&receipts))),
+            row.merge(&idempotency::aliases_among(&receipts)).tidied(),
             values,
         ))
     }
