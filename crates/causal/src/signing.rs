@@ -24,6 +24,8 @@ const WITH_RECORDS: u8 = 4;
 const WITH_OLD_RECORDS: u8 = 2;
 const LAST_VERSION: u8 = DATED_VERSION + WITH_RECORDS;
 const MAC_BYTES: usize = 16;
+/// Few signed rows take more.
+const USUAL_BYTES: usize = 448;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Purpose {
@@ -62,18 +64,19 @@ impl Signer {
     }
 
     pub fn sign_context(&self, key: &[u8], context: &Context) -> String {
-        let (mut version, mut bytes) = (VERSION, Vec::new());
-        if !context.records.is_empty() {
-            version += WITH_RECORDS;
-            put(&mut bytes, context.records.len() as u64);
-            bytes.extend(&context.records);
-        }
-        if let Some(Timestamp(deadline)) = context.deadline {
-            version += DATED_VERSION - VERSION;
-            put(&mut bytes, deadline);
-        }
-        bytes.extend(context.encode());
-        self.sign(version, Purpose::Context, key, &bytes)
+        let (has_records, is_dated) = (!context.records.is_empty(), context.deadline.is_some());
+        let version =
+            if is_dated { DATED_VERSION } else { VERSION } + WITH_RECORDS * u8::from(has_records);
+        self.sign(version, Purpose::Context, key, |bytes| {
+            if has_records {
+                put(bytes, context.records.len() as u64);
+                bytes.extend(&context.records);
+            }
+            if let Some(Timestamp(deadline)) = context.deadline {
+                put(bytes, deadline);
+            }
+            context.encode_into(bytes);
+        })
     }
 
     pub fn verify_context(&self, key: &[u8], signed: &[u8]) -> Result<Context, BadSignature> {
@@ -98,19 +101,27 @@ impl Signer {
     }
 
     pub fn sign_token(&self, key: &[u8], token: &Row) -> String {
-        self.sign(VERSION, Purpose::Token, key, &token.encode())
+        self.sign(VERSION, Purpose::Token, key, |it| token.encode_into(it))
     }
 
     pub fn verify_token(&self, key: &[u8], signed: &[u8]) -> Result<Row, BadSignature> {
         self.verify(Purpose::Token, key, signed, |_, bytes| Row::decode(bytes))
     }
 
-    fn sign(&self, version: u8, purpose: Purpose, key: &[u8], row: &[u8]) -> String {
-        let mut bytes = Vec::with_capacity(1 + row.len() + MAC_BYTES);
-        bytes.push(version);
-        bytes.extend_from_slice(row);
-        bytes.extend_from_slice(&Self::mac(&self.secret, version, purpose, key, row));
-        BASE64.encode(bytes)
+    fn sign(
+        &self,
+        version: u8,
+        purpose: Purpose,
+        key: &[u8],
+        put_row: impl FnOnce(&mut Vec<u8>),
+    ) -> String {
+        let mut bytes = preamble(version, purpose, key, USUAL_BYTES);
+        let last = bytes.len() - 1;
+        put_row(&mut bytes);
+        let mac = mac(&self.secret, &bytes);
+        bytes.extend_from_slice(&mac);
+        bytes[last] = version;
+        BASE64.encode(&bytes[last..])
     }
 
     fn verify<T>(
@@ -121,39 +132,35 @@ impl Signer {
         decode: fn(u8, &[u8]) -> Result<T, Malformed>,
     ) -> Result<T, BadSignature> {
         let bytes = BASE64.decode(signed).map_err(|_| BadSignature)?;
-        let Some((&[version @ VERSION..=LAST_VERSION, ref row @ ..], mac)) =
+        let Some((&[version @ VERSION..=LAST_VERSION, ref row @ ..], given)) =
             bytes.split_last_chunk::<MAC_BYTES>()
         else {
             return Err(BadSignature);
         };
+        let mut message = preamble(version, purpose, key, row.len());
+        message.extend_from_slice(row);
         // One comparison of whole numbers: its time does not tell how much of a guess was right.
-        let has_signed = |secret| {
-            u128::from_le_bytes(*mac)
-                == u128::from_le_bytes(Self::mac(secret, version, purpose, key, row))
-        };
+        let has_signed =
+            |secret| u128::from_le_bytes(*given) == u128::from_le_bytes(mac(secret, &message));
         if !has_signed(&self.secret) && !self.other_secrets.iter().any(has_signed) {
             return Err(BadSignature);
         }
         decode(version, row).map_err(|_| BadSignature)
     }
+}
 
-    fn mac(
-        secret: &[u8; 32],
-        version: u8,
-        purpose: Purpose,
-        key: &[u8],
-        row: &[u8],
-    ) -> [u8; MAC_BYTES] {
-        let mut hasher = blake3::Hasher::new_keyed(secret);
-        hasher
-            .update(&[version, purpose as u8])
-            .update(&(key.len() as u32).to_le_bytes());
-        let hash = hasher.update(key).update(row).finalize();
-        *hash
-            .as_bytes()
-            .first_chunk()
-            .expect("a hash is longer than a MAC")
-    }
+/// What a MAC covers before the row, with room for that.
+fn preamble(version: u8, purpose: Purpose, key: &[u8], room: usize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(6 + key.len() + room);
+    bytes.extend_from_slice(&[version, purpose as u8]);
+    bytes.extend_from_slice(&(key.len() as u32).to_le_bytes());
+    bytes.extend_from_slice(key);
+    bytes
+}
+
+fn mac(secret: &[u8; 32], message: &[u8]) -> [u8; MAC_BYTES] {
+    let hash = blake3::keyed_hash(secret, message);
+    *(hash.as_bytes().first_chunk()).expect("a hash is longer than a MAC")
 }
 
 impl std::fmt::Debug for Signer {
@@ -171,7 +178,7 @@ mod tests {
         let signer = Signer::new([7; 32]);
         let context = Context::of(&Row::live(b"mug", crate::Dot::FIRST.span()));
         let bytes = [&b"\x03old"[..], &context.encode()].concat();
-        let signed = signer.sign(4, Purpose::Context, b"k", &bytes);
+        let signed = signer.sign(4, Purpose::Context, b"k", |it| it.extend(&bytes));
         assert_eq!(signer.verify_context(b"k", signed.as_bytes()), Ok(context));
     }
 }

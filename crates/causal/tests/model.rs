@@ -282,6 +282,13 @@ proptest! {
     }
 
     #[test]
+    fn a_rows_values_are_those_of_its_lines(a in naive(), b in row_with_aliases()) {
+        for row in [row_of(&a), b] {
+            prop_assert!(row.values().eq(row.lines().map(|it| (it.field, it.value()))));
+        }
+    }
+
+    #[test]
     fn a_row_survives_encoding(row in row_with_aliases()) {
         prop_assert_eq!(Row::decode(&row.encode()), Ok(row));
     }

@@ -79,7 +79,7 @@ impl Contents for Row {
     }
 
     fn lines(&self) -> impl Iterator<Item = (&[u8], Value<'_>)> {
-        fields::lines(self).map(|line| (line.field, line.value()))
+        self.values().take_while(|it| fields::is_item(it.0))
     }
 
     fn lines_under(&self, prefix: &[u8]) -> impl Iterator<Item = (&[u8], Value<'_>)> {
