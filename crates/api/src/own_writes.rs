@@ -18,6 +18,7 @@
 
 mod notes;
 
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -45,6 +46,8 @@ const MOST_RECENT_RUNS: usize = 64;
 pub struct OwnWrites<'a> {
     limits: &'a Limits,
     memory: Mutex<Memory>,
+    /// As its memory has them. A connection that only reads needs no more than this.
+    writes: AtomicU64,
 }
 
 #[derive(Default)]
@@ -53,6 +56,7 @@ struct Memory {
     /// What those take.
     bytes: usize,
     writes: u64,
+    was_ever_degraded: bool,
     notes: Notes,
 }
 
@@ -65,7 +69,67 @@ pub struct Demands {
     /// For an add: how many of the connection's writes were saved as it began, and what they had of its fields.
     earlier_writes: Option<Box<(u64, Row)>>,
     /// For a read that can be made again: the same count, and the read.
-    repeatable: Option<(u64, Box<Read>)>,
+    repeatable: Option<(u64, Repeat)>,
+}
+
+/// What it takes to make a read again.
+#[derive(Clone)]
+enum Repeat {
+    /// It asks for nothing else.
+    Plain {
+        strict: bool,
+        trusts_clocks: bool,
+        only_shows: bool,
+        max_bytes: usize,
+    },
+    Other(Box<Read>),
+}
+
+impl Repeat {
+    fn of_read(read: &Read) -> Self {
+        match *read {
+            Read {
+                key: _,
+                r: None,
+                strict,
+                trusts_clocks,
+                or_any_copy: false,
+                is_hurried: false,
+                shares_receipts: false,
+                with_receipts: false,
+                is_for_edit: false,
+                only_shows,
+                ref after,
+                page: _,
+                max_bytes,
+                evidence: Evidence::None,
+            } if after.is_empty() && read.key.space() == Space::Cart => Self::Plain {
+                strict,
+                trusts_clocks,
+                only_shows,
+                max_bytes,
+            },
+            _ => Self::Other(read.clone().into()),
+        }
+    }
+
+    fn of(self, key: &Key) -> Box<Read> {
+        match self {
+            Self::Plain {
+                strict,
+                trusts_clocks,
+                only_shows,
+                max_bytes,
+            } => Box::new(Read {
+                strict,
+                trusts_clocks,
+                only_shows,
+                max_bytes,
+                ..Read::of(key.clone())
+            }),
+            Self::Other(read) => read,
+        }
+    }
 }
 
 impl Demands {
@@ -141,8 +205,12 @@ impl Remembered {
 
 impl<'a> OwnWrites<'a> {
     pub fn new(limits: &'a Limits) -> Self {
-        let memory = Mutex::default();
-        Self { limits, memory }
+        let (memory, writes) = Default::default();
+        Self {
+            limits,
+            memory,
+            writes,
+        }
     }
 
     fn memory(&self) -> MutexGuard<'_, Memory> {
@@ -161,12 +229,14 @@ impl<'a> OwnWrites<'a> {
                 self.complete_report(key, demands, saved);
                 self.remember(key, saved);
             }
+            Ok(Reply::Found(found)) if self.writes.load(Relaxed) == 0 && !found.degraded => {}
             Ok(Reply::Found(found)) => {
                 let mut memory = self.memory();
                 if let Some((count, read)) = demands.repeatable.take()
                     && memory.has_outrun(key, found, count)
                 {
                     let bytes = found.bytes().max(SMALL_ROW_BYTES);
+                    let read = read.of(key);
                     return *outcome = Ok(Reply::TooLarge { read, bytes });
                 }
                 memory.complete(key, found, &demands);
@@ -181,7 +251,7 @@ impl<'a> OwnWrites<'a> {
     /// Call as a read begins, if it can be made again.
     pub fn demands_of_read(&self, read: &Read) -> Demands {
         Demands {
-            repeatable: Some((self.memory().writes, read.clone().into())),
+            repeatable: Some((self.writes.load(Relaxed), Repeat::of_read(read))),
             ..Demands::of(read)
         }
     }
@@ -226,6 +296,7 @@ impl<'a> OwnWrites<'a> {
         let mut memory = self.memory();
         let (before, all) = (memory.all_bytes(), &self.limits.own_write_bytes);
         memory.add(key, saved);
+        self.writes.store(memory.writes, Relaxed);
         memory.shrink_to(match all.load(Relaxed) < self.limits.own_write_budget {
             true => MOST_BYTES,
             false => LEAST_BYTES.max(before / 2),
@@ -236,6 +307,9 @@ impl<'a> OwnWrites<'a> {
     /// Whether a read that is not degraded may show text in the way of these adds, which the connection has removed.
     pub fn may_have_removed_text(&self, key: &Key, adds: &[Change]) -> bool {
         let mut memory = self.memory();
+        if !memory.was_ever_degraded {
+            return false;
+        }
         let may_have_removed = |own: &mut Remembered| {
             let own = own.beyond(true);
             let has_left_text = |add: &Change| matches!(add, Change::Add { field, .. } if node::why_no_number(&own.row, [field].into_iter()).is_some());
@@ -286,14 +360,15 @@ impl Drop for OwnWrites<'_> {
 impl Memory {
     fn add(&mut self, key: &Key, saved: &Saved) {
         self.writes += 1;
+        self.was_ever_degraded |= !saved.is_on_quorum;
         let own = self.keys.entry(key.clone()).or_default();
         // Any number of reads may each get a copy, in the memory that they have for a small row.
         own.is_only_dots |=
             own.row.cart_bytes_at_most() + saved.delta.cart_bytes_at_most() > SMALL_ROW_BYTES;
-        own.row = match own.is_only_dots {
-            true => own.row.nameless().and_token(&saved.token),
-            false => own.row.merge(&saved.delta),
-        };
+        match own.is_only_dots {
+            true => own.row = own.row.nameless().and_token(&saved.token),
+            false => own.row.merge_in(&saved.delta),
+        }
         if runs_in(&own.row) > MOST_RECENT_RUNS {
             own.shelve();
         }
@@ -378,7 +453,7 @@ impl Memory {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use cartwheel_causal::{Allocation, Lane, Plan, Span, Value};
     use cartwheel_protocol::{Moment, Source};
 
@@ -427,7 +502,7 @@ mod tests {
         delta
     }
 
-    fn degraded_read() -> Found {
+    pub fn degraded_read() -> Found {
         Found {
             row: Default::default(),
             decoded: Arc::default(),

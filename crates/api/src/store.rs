@@ -11,7 +11,7 @@ use tokio::sync::Mutex;
 use crate::check::{Checker, Wrong};
 use crate::limits::Client;
 use crate::merge::Inexact;
-use crate::redis::{Gates, Scripts, SharedMap};
+use crate::redis::{Gates, Rendered, Scripts, SharedMap};
 
 const READS_LOOK: Duration = Duration::from_millis(300);
 const READS_WATCHED_FOR: Duration = Duration::from_mins(2);
@@ -77,6 +77,7 @@ pub struct Store {
     pub handle: Handle,
     pub checker: Checker,
     pub(crate) gates: Gates,
+    pub(crate) rendered: Rendered,
     pub(crate) scripts: Scripts,
     pub(crate) slot_map: SharedMap,
     pub(crate) http_map: SharedMap,
@@ -94,6 +95,7 @@ impl Store {
             handle,
             checker,
             gates: Gates::default(),
+            rendered: Rendered::default(),
             scripts: Scripts::default(),
             slot_map: SharedMap::for_redis(),
             http_map: SharedMap::for_http(),
@@ -107,6 +109,7 @@ impl Store {
                 .call(&self.handle, Request::Write(write.into()))
                 .await,
         )
+        .map(|it| *it)
     }
 
     /// Whether this node's reads are, as a rule, not degraded. Anyone may ask, so the node is asked only now and then.
@@ -161,8 +164,12 @@ impl Store {
 }
 
 pub fn found(outcome: Result<Reply, Stopped>) -> Result<Found, Failure> {
+    boxed_found(outcome).map(|it| *it)
+}
+
+pub fn boxed_found(outcome: Result<Reply, Stopped>) -> Result<Box<Found>, Failure> {
     match outcome.or(Err(Failure::ReadStopped))? {
-        Reply::Found(found) => Ok(*found),
+        Reply::Found(found) => Ok(found),
         Reply::Refused(refusal) => Err(refusal.into()),
         Reply::TooLarge { .. } => unreachable!("such a read is made again"),
         Reply::Saved(_) | Reply::Inspected(_) | Reply::Listed(_) => {
@@ -171,9 +178,9 @@ pub fn found(outcome: Result<Reply, Stopped>) -> Result<Found, Failure> {
     }
 }
 
-pub fn saved(outcome: Result<Reply, Stopped>) -> Result<Saved, Failure> {
+pub fn saved(outcome: Result<Reply, Stopped>) -> Result<Box<Saved>, Failure> {
     match outcome.or(Err(Failure::WriteStopped))? {
-        Reply::Saved(saved) => Ok(*saved),
+        Reply::Saved(saved) => Ok(saved),
         Reply::Refused(refusal) => Err(refusal.into()),
         Reply::Found(_) | Reply::TooLarge { .. } | Reply::Inspected(_) | Reply::Listed(_) => {
             unreachable!("a write is saved or refused")

@@ -25,24 +25,38 @@ impl Client {
     }
 
     pub fn end(&self, handle: &Handle, command: Command, outcome: Outcome) {
+        self.end_all(handle, [(command, outcome)].into_iter());
+    }
+
+    /// For commands whose replies have been made together.
+    pub fn end_all(
+        &self,
+        handle: &Handle,
+        ended: impl ExactSizeIterator<Item = (Command, Outcome)>,
+    ) {
+        if ended.len() == 0 {
+            return;
+        }
         handle.with_meter(|meter, now| {
-            let last_reply = Time::from_micros(self.last_reply.load(Relaxed)).max(command.read);
-            self.last_reply.store(now.as_micros(), Relaxed);
-            self.commands
-                .store(self.commands.load(Relaxed) + 1, Relaxed);
-            meter.finished(now, &command, self.credential().token(), outcome);
-            if now - command.arrived >= SLOW {
-                meter.slow.add(Slow {
-                    number: 0,
-                    ended: clock::timestamp(),
-                    name: command.name,
-                    key: command.key,
-                    unread: command.read - command.arrived,
-                    behind: last_reply - command.read,
-                    first: now - last_reply,
-                    address: self.address(),
-                    client: self.name(),
-                });
+            for (command, outcome) in ended {
+                let last_reply = Time::from_micros(self.last_reply.load(Relaxed)).max(command.read);
+                self.last_reply.store(now.as_micros(), Relaxed);
+                self.commands
+                    .store(self.commands.load(Relaxed) + 1, Relaxed);
+                meter.finished(now, &command, self.credential().token(), outcome);
+                if now - command.arrived >= SLOW {
+                    meter.slow.add(Slow {
+                        number: 0,
+                        ended: clock::timestamp(),
+                        name: command.name,
+                        key: command.key,
+                        unread: command.read - command.arrived,
+                        behind: last_reply - command.read,
+                        first: now - last_reply,
+                        address: self.address(),
+                        client: self.name(),
+                    });
+                }
             }
         });
     }

@@ -45,7 +45,7 @@ pub type KeyHash = [u8; 12];
 ///
 /// A key also has a [nameless](crate::Layout::nameless) form, which is all that disks keep of one that was deleted.
 /// The two forms stand for the same row, but are not equal.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key {
     hash: u64,
     slot: u16,
@@ -150,6 +150,15 @@ pub fn slot_of(name: &[u8]) -> u16 {
     });
     crc16::State::<crc16::XMODEM>::calculate(tag.filter(|tag| !tag.is_empty()).unwrap_or(name))
         % SLOTS
+}
+
+/// A derived one would copy the name byte by byte.
+impl Clone for Key {
+    #[inline]
+    fn clone(&self) -> Self {
+        let bytes = SmallVec::from_slice(&self.bytes);
+        Self { bytes, ..*self }
+    }
 }
 
 impl Hash for Key {

@@ -7,6 +7,7 @@ use cartwheel_ring::{Key, Space};
 use cartwheel_runtime::{Stopped, clock};
 
 use super::freshness::{self, Freshness};
+use super::rendered::Form;
 use crate::check::encode_page;
 use crate::store::{self, Failure, Store};
 
@@ -78,18 +79,41 @@ impl Shape {
         self.expiry_in(outcome).is_some()
     }
 
+    /// With its `key`, a whole hash may be written from an earlier reply.
     pub fn fill(
         &self,
+        key: Option<&Key>,
         outcome: Result<node::Reply, Stopped>,
         store: &Store,
         reply: &mut Reply,
     ) -> Result<(), Failure> {
         match self {
             Self::View(view) => {
-                let found = store::found(outcome).map_err(freshness::explain)?;
-                _ = view.show(&*found.decoded, reply, usize::MAX, rand::random);
+                let found = store::boxed_found(outcome).map_err(freshness::explain)?;
+                let show = |reply: &mut Reply| {
+                    _ = view.show(&*found.decoded, reply, usize::MAX, rand::random)
+                };
+                match key.filter(|_| matches!(view, View::All)) {
+                    Some(key) => (store.rendered).write(
+                        (key, &found, Form::Hash(reply.protocol)),
+                        reply,
+                        show,
+                    ),
+                    None => show(reply),
+                }
             }
-            Self::Contents(key) => contents(key, &store::found(outcome)?, store, reply),
+            Self::Contents(key) => {
+                let found = store::boxed_found(outcome)?;
+                let form = Form::Contents {
+                    signer: store.checker.keys.generation(),
+                    next_end: found.moment.next_end,
+                };
+                let show = |reply: &mut Reply| contents(key, &found, store, reply);
+                match key.space() {
+                    Space::Cart => store.rendered.write((key, &found, form), reply, show),
+                    Space::Object => show(reply),
+                }
+            }
             Self::Receipt(key) => {
                 let saved = store::saved(outcome)?;
                 let (token, context) = store.receipt(key, &saved);
@@ -100,7 +124,7 @@ impl Shape {
                     .optional(context);
             }
             Self::Quantity { field, .. } => {
-                quantity_after_add(&store::saved(outcome)?, field, 0, reply)
+                quantity_after_add(&*store::saved(outcome)?, field, 0, reply)
             }
         }
         Ok(())

@@ -82,7 +82,7 @@ impl Errand {
                 {
                     super::adds::learn_what_is_left(execution, key, saved).await;
                 }
-                shape.fill(outcome, store, reply)?;
+                shape.fill(None, outcome, store, reply)?;
             }
         }
         Ok(None)

@@ -41,6 +41,7 @@ mod pipeline;
 mod proxies;
 mod redirects;
 mod rename;
+mod rendered;
 mod replies;
 mod request_memory;
 mod scan;
@@ -67,6 +68,7 @@ pub use lookout::keep_lookout;
 pub use pauses::{Backlog, PauseWatch};
 pub use proxies::Proxies;
 pub use redirects::{News, Redirects};
+pub use rendered::Rendered;
 pub use scripts::Scripts;
 pub use shared_map::SharedMap;
 

@@ -46,6 +46,9 @@ const READ_BYTES: usize = memory_to_read(SMALL_ROW_BYTES);
 pub const MAX_START_BYTES: usize = COMMAND_BYTES + READ_BYTES;
 /// An idle connection keeps room for this many commands.
 const KEPT_PLACES: usize = 32;
+/// How often it asks the clock whether its turn is over.
+const REPLIES_BETWEEN_LOOKS: usize = 8;
+const BYTES_BETWEEN_LOOKS: usize = 8 << 10;
 
 /// What the connection knows of a command, apart from its words.
 pub struct Envelope {
@@ -76,6 +79,8 @@ pub struct Pipeline<'a> {
     rooms: Vec<Room<'a>>,
     /// What the next command to be queued counts as.
     pub timed: Option<meter::Command>,
+    /// The commands whose replies have just been made, to be timed together.
+    ended: Vec<(meter::Command, meter::Outcome)>,
     /// The memory set aside for all of them, apart from their permits.
     pub bytes: usize,
 }
@@ -164,6 +169,7 @@ impl<'a> Pipeline<'a> {
             next_rooms: None,
             rooms: Vec::new(),
             timed: None,
+            ended: Vec::new(),
             bytes: 0,
         }
     }
@@ -503,16 +509,26 @@ impl<'a> Pipeline<'a> {
         of_jobs.into_iter().for_each(|it| self.take_finished(it));
         let (depth, length) = (self.depth(), output.len());
         let scheduler = &self.environment.client.limits.scheduler;
+        let mut next_look = length + BYTES_BETWEEN_LOOKS;
         while self.continue_piecewise(output).is_ready()
             && self.poll_head(cx, output, has_more).is_ready()
         {
-            if !self.places.is_empty() && scheduler.is_turn_over() {
+            // A short reply to a read may still have had to walk a large row, so those are counted too.
+            let is_time_to_look = output.len() >= next_look
+                || self.places.len().is_multiple_of(REPLIES_BETWEEN_LOOKS);
+            if is_time_to_look {
+                next_look = output.len() + BYTES_BETWEEN_LOOKS;
+            }
+            if is_time_to_look && !self.places.is_empty() && scheduler.is_turn_over() {
                 cx.waker().wake_by_ref();
                 break;
             }
         }
+        let Environment { store, client, .. } = self.environment;
+        client.end_all(&store.handle, self.ended.drain(..));
         if self.places.is_empty() {
             self.places.shrink_to(KEPT_PLACES);
+            self.ended.shrink_to(KEPT_PLACES);
             if !has_more {
                 self.burst = Burst::default();
             }
@@ -587,10 +603,10 @@ impl<'a> Pipeline<'a> {
                     cx.waker().wake_by_ref();
                     return Poll::Pending;
                 }
-                render(shape, outcome, store, reply)
+                render((shape, Some(key)), outcome, store, reply)
             }
             Place::Fetched(fetched) => render(
-                &mut fetched.shape,
+                (&mut fetched.shape, None),
                 std::mem::replace(&mut fetched.outcome, Err(Stopped)),
                 store,
                 reply,
@@ -607,7 +623,7 @@ impl<'a> Pipeline<'a> {
         let mut queued = self.places.pop_front().expect("it was just polled");
         if let Some(command) = queued.timed.take() {
             let outcome = outcome_of_reply(&output.buffer.bytes[start_in_buffer..]);
-            self.environment.client.end(&store.handle, command, outcome);
+            self.ended.push((command, outcome));
         }
         if has_more || !self.burst.may_be_resent(queued.sequence) {
             output.buffer.forbid_resending(start_in_buffer);
@@ -827,7 +843,7 @@ impl<'a> Pipeline<'a> {
 /// Writes a reply. Of one that may be far larger than its row, it writes some and returns the rest.
 #[inline]
 fn render(
-    shape: &mut Shape,
+    (shape, key): (&mut Shape, Option<&Key>),
     outcome: Result<node::Reply, Stopped>,
     store: &Store,
     reply: &mut Reply,
@@ -837,7 +853,7 @@ fn render(
     {
         return Piecewise::begin(*found, std::mem::take(fields), reply).map(Box::new);
     }
-    if let Err(failure) = shape.fill(outcome, store, reply) {
+    if let Err(failure) = shape.fill(key, outcome, store, reply) {
         reply.failure(&failure);
     }
     None
