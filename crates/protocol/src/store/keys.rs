@@ -19,11 +19,16 @@ use super::{Digest, RowId, Store, StoreUnavailable};
 use crate::Map;
 
 const SHARDS: usize = 256;
-/// What a slot costs beyond its bytes: its place in a half-full map, and its allocations' headers.
-const OVERHEAD: usize = 208;
-const MAX_DECODED: usize = 4096;
+/// What a slot costs beyond its bytes: its place in a half-full map, and what its allocation is rounded up by.
+const OVERHEAD: usize = 144;
+const MAX_DECODED: usize = 2048;
+/// So many are let go together, so that their fetches from main memory overlap.
+const LET_GO_AT_ONCE: usize = 32;
 /// Of those rows when encoded.
 const MAX_DECODED_BYTES: usize = 16 << 20;
+
+/// A longer row gets a buffer of its own.
+const MAX_SCRATCH_BYTES: usize = 1 << 20;
 
 /// A key in any form. One that is used again and again is best turned into a [`RowId`], which takes no hashing.
 pub(crate) trait Keyed {
@@ -46,9 +51,10 @@ impl Keyed for &Key {
     }
 }
 
+#[derive(Default)]
 pub(crate) struct Slot {
-    /// The value of the row's entry, which the batch that writes it shares. Empty if there is none.
-    stored: Bytes,
+    /// The value of the row's entry, or empty if there is none. It is written over in place.
+    stored: Vec<u8>,
     digest: Digest,
     decoded: Option<Arc<Row>>,
     /// Where the row begins, behind the key.
@@ -60,24 +66,6 @@ pub(crate) struct Slot {
 }
 
 impl Slot {
-    /// `None` if `stored` makes no sense.
-    pub(super) fn of(layout: &Layout, id: RowId, stored: Option<Bytes>) -> Option<Self> {
-        let encoded = match &stored {
-            Some(stored) => StoredRow::of(stored)?.encoded,
-            None => &[],
-        };
-        let (digest, length) = (Digest::of_row_at(layout, &id.hash, encoded), encoded.len());
-        let stored = stored.unwrap_or_default();
-        Some(Self {
-            start: (stored.len() - length).try_into().ok()?,
-            stored,
-            digest,
-            decoded: None,
-            generation: 0,
-            epoch: 0,
-        })
-    }
-
     /// Only for a slot that [`Store::slot`] gave.
     pub fn row(&self) -> &Arc<Row> {
         self.decoded.as_ref().expect("it has just been decoded")
@@ -92,9 +80,9 @@ impl Slot {
         &self.stored[self.start.into()..]
     }
 
-    /// The same, shared.
+    /// A copy of those.
     pub fn encoded(&self) -> Bytes {
-        self.stored.slice(usize::from(self.start)..)
+        Bytes::copy_from_slice(self.bytes())
     }
 
     /// The key with its name, which is stored while anything in the row is live.
@@ -103,7 +91,7 @@ impl Slot {
     }
 
     fn has(&self, encoded: &[u8]) -> bool {
-        std::ptr::eq(self.bytes(), encoded) || self.bytes() == encoded
+        self.bytes() == encoded
     }
 
     fn is_current(&self, epoch: u32) -> bool {
@@ -111,7 +99,27 @@ impl Slot {
     }
 
     fn cost(&self) -> usize {
-        OVERHEAD + self.stored.len()
+        OVERHEAD + self.stored.capacity()
+    }
+}
+
+/// The value of a row's entry, taken apart.
+struct Entry<'a> {
+    stored: &'a [u8],
+    start: u16,
+    digest: Digest,
+}
+
+impl<'a> Entry<'a> {
+    /// `None` if `stored` makes no sense.
+    fn of(layout: &Layout, id: RowId, stored: Option<&'a [u8]>) -> Option<Self> {
+        let encoded = stored.map_or(Some(&[][..]), |it| Some(StoredRow::of(it)?.encoded))?;
+        let stored = stored.unwrap_or_default();
+        Some(Self {
+            stored,
+            start: (stored.len() - encoded.len()).try_into().ok()?,
+            digest: Digest::of_row_at(layout, &id.hash, encoded),
+        })
     }
 }
 
@@ -140,6 +148,8 @@ pub(super) struct Keys {
     /// The slots that have been decoded, oldest first, each with what is counted for it.
     decoded: VecDeque<(RowId, usize)>,
     decoded_bytes: usize,
+    /// Where rows are encoded.
+    scratch: Vec<u8>,
     /// It rises when rows have been [unloaded](super::unloading), and earlier slots without a row are then no good.
     pub epoch: u32,
     pub hits: u64,
@@ -154,6 +164,7 @@ impl Keys {
             bytes_per_half: bytes / shards / 2,
             decoded: VecDeque::new(),
             decoded_bytes: 0,
+            scratch: Vec::new(),
             epoch: 0,
             hits: 0,
             misses: 0,
@@ -193,22 +204,42 @@ impl Keys {
         true
     }
 
-    pub fn put(&mut self, id: RowId, mut slot: Slot, decoded: Option<Arc<Row>>) {
+    fn put(&mut self, id: RowId, entry: &Entry, decoded: Option<Arc<Row>>) {
         let shard = self.shard_of(id);
-        let (shard, counted) = (&mut self.shards[shard], slot.cost().next_power_of_two());
-        (slot.generation, slot.epoch, slot.decoded) = (shard.generation, self.epoch, decoded);
-        let mut is_new = slot.decoded.is_some();
-        shard.young_bytes += slot.cost();
-        if let Some(stale) = shard.slots.insert(Hashed(id), slot) {
-            is_new &= stale.decoded.is_none() || stale.cost().next_power_of_two() < counted;
-            match stale.generation == shard.generation {
-                true => shard.young_bytes -= stale.cost(),
-                false => shard.old_bytes -= stale.cost(),
+        let shard = &mut self.shards[shard];
+        let slot = shard.slots.entry(Hashed(id)).and_modify(|slot| {
+            match slot.generation == shard.generation {
+                true => shard.young_bytes -= slot.cost(),
+                false => shard.old_bytes -= slot.cost(),
             }
+        });
+        let slot = slot.or_default();
+        let counted = slot
+            .decoded
+            .as_ref()
+            .map(|_| slot.cost().next_power_of_two());
+        let length = entry.stored.len();
+        if !(length..=2 * length).contains(&slot.stored.capacity()) {
+            // A row that has grown is likely to again.
+            let spare = if slot.stored.is_empty() {
+                0
+            } else {
+                length / 4
+            };
+            slot.stored = Vec::with_capacity(length + spare);
         }
+        slot.stored.clear();
+        slot.stored.extend_from_slice(entry.stored);
+        (slot.start, slot.digest, slot.decoded) = (entry.start, entry.digest, decoded);
+        (slot.generation, slot.epoch) = (shard.generation, self.epoch);
+        let to_count = slot
+            .decoded
+            .as_ref()
+            .map(|_| slot.cost().next_power_of_two());
+        shard.young_bytes += slot.cost();
         shard.sweep_beyond(self.bytes_per_half);
-        if is_new {
-            self.count_decoded(id, counted);
+        if let Some(bytes) = to_count.filter(|_| to_count > counted) {
+            self.count_decoded(id, bytes);
         }
     }
 
@@ -223,13 +254,23 @@ impl Keys {
 
     fn count_decoded(&mut self, id: RowId, bytes: usize) {
         self.decoded_bytes += bytes;
-        while (self.decoded.len() >= MAX_DECODED || self.decoded_bytes > MAX_DECODED_BYTES)
-            && let Some((oldest, counted)) = self.decoded.pop_front()
-        {
-            self.decoded_bytes -= counted;
-            if let Some(slot) = self.peek_mut(oldest).filter(|_| oldest != id) {
-                slot.decoded = None;
-            }
+        let is_over =
+            |it: &Self| it.decoded.len() >= MAX_DECODED || it.decoded_bytes > MAX_DECODED_BYTES;
+        while is_over(self) && !self.decoded.is_empty() {
+            let rows: [_; LET_GO_AT_ONCE] = std::array::from_fn(|_| {
+                let (oldest, counted) = self.decoded.pop_front()?;
+                self.decoded_bytes -= counted;
+                self.peek_mut(oldest)
+                    .filter(|_| oldest != id)?
+                    .decoded
+                    .take()
+            });
+            std::hint::black_box(
+                rows.iter()
+                    .flatten()
+                    .map(|it| it.run_count())
+                    .sum::<usize>(),
+            );
         }
         self.decoded.push_back((id, bytes));
     }
@@ -270,10 +311,10 @@ impl Store {
         }
         if !self.keys.touch(id) {
             let stored = self.staging.get(&layout::row_entry(id))?;
-            let slot = Slot::of(&self.layout, id, stored)
+            let entry = Entry::of(&self.layout, id, stored.as_deref())
                 .ok_or_else(|| self.staging.damaged("a stored key cannot be decoded"))?;
             self.keys.misses += 1;
-            self.keys.put(id, slot, None);
+            self.keys.put(id, &entry, None);
         }
         Ok(self.keys.peek(id).expect("a sweep spares what is young"))
     }
@@ -341,16 +382,25 @@ impl Store {
         is_in_use: bool,
     ) -> Digest {
         let name = row.has_contents().then_some(key);
-        let stored = (!row.is_empty()).then(|| layout::stored_row(name, &row.encode()));
-        let slot = Slot::of(&self.layout, id, stored.clone()).expect("it was just encoded");
-        let (digest, position) = (slot.digest, layout::position_in(&id.hash));
+        let mut scratch = std::mem::take(&mut self.keys.scratch);
+        scratch.clear();
+        let stored = (!row.is_empty()).then(|| {
+            layout::put_key_of_row(&mut scratch, name);
+            row.encode_into(&mut scratch);
+            &scratch[..]
+        });
+        let entry = Entry::of(&self.layout, id, stored).expect("it was just encoded");
+        let (digest, position) = (entry.digest, layout::position_in(&id.hash));
         // A leaf that counted no row would pass for empty, and one too many does no harm until its survey.
         let is_counted = !self.unloading.note(id, digest) && before != Digest::EMPTY;
         let rows = i64::from(stored.is_some()) - i64::from(is_counted);
         (self.trees).update(id.partition, position, before ^ digest, rows);
-        (self.staging).set(Bytes::copy_from_slice(&layout::row_entry(id)), stored);
+        self.staging.set_copy(&layout::row_entry(id), stored);
         if is_in_use {
-            self.keys.put(id, slot, Some(row));
+            self.keys.put(id, &entry, Some(row));
+        }
+        if scratch.capacity() <= MAX_SCRATCH_BYTES {
+            self.keys.scratch = scratch;
         }
         if let Some(vacancy) = &mut self.vacancy {
             vacancy.occupied.insert(id.hash);
@@ -384,14 +434,12 @@ mod tests {
         }
     }
 
-    fn slot(stored: impl Into<Bytes>) -> Slot {
-        Slot {
-            stored: stored.into(),
-            digest: Digest(1),
-            decoded: None,
-            start: 0,
-            generation: 0,
-            epoch: 0,
+    fn entry(stored: &[u8]) -> Entry<'_> {
+        let (start, digest) = (0, Digest(1));
+        Entry {
+            stored,
+            start,
+            digest,
         }
     }
 
@@ -399,10 +447,10 @@ mod tests {
     fn a_row_in_use_stays_while_others_pass_through_and_the_bytes_are_counted() {
         const BYTES: usize = 64 << 10;
         let mut keys = Keys::new(BYTES);
-        keys.put(id(0), slot("hot"), None);
+        keys.put(id(0), &entry(b"hot"), None);
         for number in 1..20_000 {
             for rewritten in [number, number.max(40) - 39] {
-                keys.put(id(rewritten), slot(vec![0; number % 1000]), None);
+                keys.put(id(rewritten), &entry(&vec![0; number % 1000]), None);
             }
             assert!(keys.touch(id(0)) && keys.peek(id(0)).unwrap().encoded() == "hot");
             let held = keys.shards.iter().flat_map(|shard| shard.slots.values());
@@ -417,7 +465,7 @@ mod tests {
         let (mut keys, row) = (Keys::new(1 << 30), Arc::new(Row::default()));
         for (count, bytes) in [(3 * MAX_DECODED, 10), (100, 10), (100, 1 << 20)] {
             for number in 0..count {
-                keys.put(id(number), slot(vec![0; bytes]), Some(row.clone()));
+                keys.put(id(number), &entry(&vec![0; bytes]), Some(row.clone()));
             }
             let slots = keys.shards.iter().flat_map(|shard| shard.slots.values());
             let decoded = Vec::from_iter(slots.filter(|it| it.decoded.is_some()).map(Slot::cost));

@@ -109,13 +109,17 @@ pub fn stranded(id: super::Digest) -> Bytes {
 
 /// The value of a row's entry: the length of the key, the key, and the encoded row. A nameless key takes no bytes.
 pub fn stored_row(key: Option<&Key>, encoded: &[u8]) -> Bytes {
-    let key = key.map_or(&[][..], Key::as_bytes);
-    let value = Vec::with_capacity(1 + usize::from(key.len() >= 128) + key.len() + encoded.len());
-    let mut value =
-        postcard::to_extend(&key.len(), value).expect("a number can be written to memory");
-    value.extend_from_slice(key);
+    let mut value = Vec::with_capacity(2 + key.map_or(0, |it| it.as_bytes().len()) + encoded.len());
+    put_key_of_row(&mut value, key);
     value.extend_from_slice(encoded);
     value.into()
+}
+
+/// The start of that.
+pub fn put_key_of_row(value: &mut Vec<u8>, key: Option<&Key>) {
+    let key = key.map_or(&[][..], Key::as_bytes);
+    postcard::to_io(&key.len(), &mut *value).expect("a number can be written to memory");
+    value.extend_from_slice(key);
 }
 
 /// The parts of such a value.

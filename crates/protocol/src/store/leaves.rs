@@ -342,19 +342,24 @@ impl MerkleTrees {
         self.changed.sort_unstable();
         self.changed.dedup();
         let mut bytes = BytesMut::with_capacity(self.changed.len() * STORED_LEAF_BYTES);
-        let trees = &self.trees;
-        self.changed.drain(..).map(move |(partition, first)| {
-            layout::put_leaf(&mut bytes, partition, first);
-            let key = bytes.split().freeze();
-            let (leaf, sum) = trees[partition.index()].leaf(first);
-            if leaf.first() != first || sum.rows == 0 {
-                return Edit::Delete { key };
-            }
-            bytes.put_u64_le(sum.digest);
-            bytes.put_u32_le(sum.rows);
-            let value = bytes.split().freeze();
-            Edit::Put { key, value }
-        })
+        // In a loop of their own, the fetches from main memory overlap.
+        let find = |(partition, first): (Partition, u32)| {
+            (partition, first, self.trees[partition.index()].leaf(first))
+        };
+        let leaves = Vec::from_iter(self.changed.drain(..).map(find));
+        leaves
+            .into_iter()
+            .map(move |(partition, first, (leaf, sum))| {
+                layout::put_leaf(&mut bytes, partition, first);
+                let key = bytes.split().freeze();
+                if leaf.first() != first || sum.rows == 0 {
+                    return Edit::Delete { key };
+                }
+                bytes.put_u64_le(sum.digest);
+                bytes.put_u32_le(sum.rows);
+                let value = bytes.split().freeze();
+                Edit::Put { key, value }
+            })
     }
 }
 

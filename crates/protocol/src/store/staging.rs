@@ -7,10 +7,13 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow, Range};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use cartwheel_disk::{Batch, Disk, DiskError, Edit, FinishedRead, TryError, Visitor};
 
 use super::cold::ColdReads;
+
+/// Short keys and values are copied into blocks of this size, and so take no allocations of their own.
+const BLOCK_BYTES: usize = 8 << 10;
 
 /// A read was [cold](super::cold), or the disk has failed. In that case the node will be told why when the
 /// present event ends.
@@ -39,6 +42,8 @@ pub(super) struct WriteBuffer {
     pub may_wait: bool,
     pub cold: ColdReads,
     filling: Changes,
+    /// What is left of the present block.
+    block: BytesMut,
     in_flight: Option<Changes>,
     /// The number that the filling batch will have.
     number: u64,
@@ -276,6 +281,21 @@ impl WriteBuffer {
         }
     }
 
+    pub fn set_copy(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let mut copy = |bytes: &[u8]| {
+            if bytes.len() > BLOCK_BYTES / 4 {
+                return Bytes::copy_from_slice(bytes);
+            }
+            if bytes.len() > self.block.capacity() {
+                self.block = BytesMut::with_capacity(BLOCK_BYTES);
+            }
+            self.block.extend_from_slice(bytes);
+            self.block.split().freeze()
+        };
+        let (key, value) = (copy(key), value.map(copy));
+        self.set(key, value);
+    }
+
     /// Drops what has been set so far, and nothing later. [`WriteBuffer::get`] may not see that before the batch is on disk.
     pub fn drop_range(&mut self, from: Bytes, until: Bytes) {
         if self.is_open() {
@@ -312,9 +332,10 @@ impl WriteBuffer {
             },
             None => Edit::Delete { key: key.clone() },
         });
-        Batch {
-            edits: ranges.chain(entries).collect(),
-        }
+        // The store adds about as many leaves.
+        let mut edits = Vec::with_capacity(2 * changes.entries.len() + 8);
+        edits.extend(ranges.chain(entries));
+        Batch { edits }
     }
 
     pub fn synced(&mut self) -> Option<u64> {
