@@ -10,6 +10,10 @@ use crate::timing::{LOSS_MEMORY, REST};
 
 /// A link is no longer lossy after this many frames without a loss.
 const CLEAN_AFTER: u64 = 20_000;
+/// A new session's link is taken for lossy for so many, which finds most that lose one in a thousand.
+const ON_TRIAL_FOR: u64 = 2000;
+/// With so many frames on their way, a loss would stall others, however long ago the last one was.
+const BUSY_FROM: u64 = 4;
 /// It is taken to be full if losses are fewer than this many frames apart.
 const FULL_BELOW: u64 = 25;
 
@@ -26,7 +30,7 @@ pub(crate) struct Loss {
 impl Default for Loss {
     fn default() -> Self {
         Self {
-            frames_since: CLEAN_AFTER,
+            frames_since: CLEAN_AFTER - ON_TRIAL_FOR,
             spacing: 8 * FULL_BELOW,
             rests_until: Time::default(),
             repeats_until: Time::default(),
@@ -56,7 +60,8 @@ impl Loss {
         now < self.rests_until
     }
 
-    pub fn wants_repeats(&self, now: Time) -> bool {
-        self.frames_since < CLEAN_AFTER && now < self.repeats_until && !self.was_lately_full(now)
+    pub fn wants_repeats(&self, now: Time, frames_out: u64) -> bool {
+        let would_stall = now < self.repeats_until || frames_out >= BUSY_FROM;
+        self.frames_since < CLEAN_AFTER && would_stall && !self.was_lately_full(now)
     }
 }

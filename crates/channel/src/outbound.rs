@@ -220,7 +220,8 @@ impl Outbound {
             self.seal(unsent, Nonce(fresh()), now);
             due.push((self.last_sent(), Reason::New));
         }
-        if self.track != Track::Quick || !may_repeat || !self.loss.wants_repeats(now) {
+        let frames_out = self.last_sent() - self.received;
+        if self.track != Track::Quick || !may_repeat || !self.loss.wants_repeats(now, frames_out) {
             self.repeated = self.last_sent();
         }
     }

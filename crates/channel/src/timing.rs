@@ -17,7 +17,7 @@ pub const GIVE_WAY: Duration = millis(100);
 pub const REPEAT: Duration = millis(6);
 /// How long a node that has lost many frames, to all its peers together, takes its own link for full.
 pub const CONGESTION_MEMORY: Duration = millis(2000);
-/// Repeats end this long after the last loss. On a link with so few frames, a loss stalls no other.
+/// On a quiet link, where a loss stalls no other frame, repeats end this long after the last one.
 pub const LOSS_MEMORY: Duration = millis(10_000);
 /// A link that was found full gets neither repeats nor bursts for this long.
 pub const REST: Duration = millis(10_000);

@@ -220,6 +220,23 @@ fn repeats_hide_light_loss_and_are_not_sent_on_a_clean_or_a_full_link() {
 }
 
 #[test]
+fn a_busy_link_hides_its_first_loss_in_a_new_session_and_after_a_rest() {
+    let mut net = Net::open(2, Links::of(28));
+    for _ in 0..2 {
+        for turn in 0..500 {
+            net.links.loss = f64::from(turn == 100);
+            let item = item(net.now.as_micros(), 100);
+            net[A].channel.send(B, Track::Quick, &item);
+            net.turn();
+        }
+        net.run(millis(60_000));
+    }
+    let delays = net[B].got.iter().map(|it| it.at.as_micros() - it.number);
+    let longest = delays.max().unwrap();
+    assert!(longest <= 21_000, "{longest} µs");
+}
+
+#[test]
 fn a_request_and_its_reply_take_three_packets_and_a_step_two() {
     let mut net = Net::open(2, Links::of(28));
     let packets = |net: &Net| net[A].packets_sent + net[B].packets_sent;
