@@ -13,8 +13,8 @@ pub const SILENT: Duration = millis(1600);
 pub const QUEUE: Duration = millis(20);
 /// A background frame lets others pass that come up to this much later.
 pub const GIVE_WAY: Duration = millis(100);
-/// On a lossy link each datagram's frames go out again after this, which outlasts a short burst of loss.
-pub const REPEAT: Duration = millis(6);
+/// On a lossy link each datagram's frames go out again after this, which is as soon as a repeat cannot overtake its original.
+pub const REPEAT: Duration = JITTER;
 /// How long a node that has lost many frames, to all its peers together, takes its own link for full.
 pub const CONGESTION_MEMORY: Duration = millis(2000);
 /// On a quiet link, where a loss stalls no other frame, repeats end this long after the last one.

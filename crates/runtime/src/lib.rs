@@ -30,6 +30,7 @@ mod revocation;
 mod rhythm;
 mod seeds;
 pub mod succession;
+mod time_slice;
 mod voucher;
 
 pub use barrier::{Barrier, PendingCut};

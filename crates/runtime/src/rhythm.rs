@@ -21,19 +21,11 @@ const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
 /// For files other than the store's, names to resolve and large answers to render. They end when idle.
 const BLOCKING_THREADS: usize = 16;
 
-/// The longest turn at each rate of requests, the highest rate first. A node with less to do has CPU to spare, and
-/// would gather too little to be worth the wait.
-const PACES: [Pace; 2] = [
-    Pace {
-        from_requests_a_second: 8000,
-        turn: Duration::from_millis(2),
-    },
-    Pace {
-        from_requests_a_second: 1000,
-        turn: Duration::from_millis(1),
-    },
-];
-/// A write waits for two syncs in a row, and one with an idempotency key for up to four.
+/// A node with fewer requests a second has CPU to spare, and would gather too little to be worth the wait.
+const BUSY_FROM: f64 = 1000.0;
+/// A busier node's turns grow longer by themselves.
+const LONGEST_TURN: Duration = Duration::from_millis(1);
+/// A write waits for one sync, and for the rest of the one before.
 const LONGEST_BETWEEN_SYNCS: Duration = Duration::from_millis(4);
 /// A request to another data center meets about three turns, and waits half a period for each.
 const TURNS_IN_A_ROUND_TRIP: u32 = 10;
@@ -41,12 +33,6 @@ const TURNS_IN_A_ROUND_TRIP: u32 = 10;
 const SYNCS_IN_A_ROUND_TRIP: u32 = 3;
 /// With a shorter round trip, the periods would be below what the timers can keep.
 const SHORTEST_ROUND_TRIP: Duration = Duration::from_millis(4);
-
-/// How long a node may wait when it answers at least so many requests.
-struct Pace {
-    from_requests_a_second: u32,
-    turn: Duration,
-}
 
 /// The periods that are in force, and the count from which the next are chosen.
 #[derive(Default)]
@@ -105,20 +91,16 @@ impl Rhythm {
             f64::from(self.requests) / window.as_secs_f64(),
             round_trip(),
         );
-        let pace = PACES
-            .iter()
-            .find(|pace| rate >= pace.from_requests_a_second.into());
-        self.is_busy = pace.is_some();
+        self.is_busy = rate >= BUSY_FROM;
         self.idle_share =
             Duration::from_micros(self.idle_micros.swap(0, Relaxed)).div_duration_f64(window);
-        let pace = pace.filter(|_| round_trip >= SHORTEST_ROUND_TRIP);
-        let turn = pace.map_or(Duration::ZERO, |pace| {
-            pace.turn.min(round_trip / TURNS_IN_A_ROUND_TRIP)
-        });
+        let spare = match self.is_busy && round_trip >= SHORTEST_ROUND_TRIP {
+            true => round_trip,
+            false => Duration::ZERO,
+        };
+        let turn = LONGEST_TURN.min(spare / TURNS_IN_A_ROUND_TRIP);
         self.turn_micros.store(turn.as_micros() as u64, Relaxed);
-        self.between_syncs = pace.map_or(Duration::ZERO, |_| {
-            LONGEST_BETWEEN_SYNCS.min(round_trip / SYNCS_IN_A_ROUND_TRIP)
-        });
+        self.between_syncs = LONGEST_BETWEEN_SYNCS.min(spare / SYNCS_IN_A_ROUND_TRIP);
         (self.window_began, self.requests) = (now, 0);
     }
 
@@ -159,7 +141,7 @@ mod tests {
         assert_eq!(periods_after(28_000, 0), (0, 0));
         assert_eq!(periods_after(28_000, 500), (0, 0));
         assert_eq!(periods_after(28_000, 2000), (1000, 4000));
-        assert_eq!(periods_after(28_000, 50_000), (2000, 4000));
+        assert_eq!(periods_after(28_000, 50_000), (1000, 4000));
         assert_eq!(periods_after(6_000, 50_000), (600, 2000));
         assert_eq!(periods_after(100, 50_000), (0, 0));
     }

@@ -215,7 +215,7 @@ fn steady_load(loss: f64) -> (u128, f64) {
 fn repeats_hide_light_loss_and_are_not_sent_on_a_clean_or_a_full_link() {
     let [clean, light, _, heavy] = [0.0, 0.001, 0.01, 0.1].map(steady_load);
     assert!(clean.0 <= 15 && clean.1 < 1.2);
-    assert!(light.0 <= 15 + 6);
+    assert!(light.0 <= 15 + 3);
     assert!(heavy.1 < 1.5);
 }
 
@@ -233,7 +233,7 @@ fn a_busy_link_hides_its_first_loss_in_a_new_session_and_after_a_rest() {
     }
     let delays = net[B].got.iter().map(|it| it.at.as_micros() - it.number);
     let longest = delays.max().unwrap();
-    assert!(longest <= 21_000, "{longest} µs");
+    assert!(longest <= 18_000, "{longest} µs");
 }
 
 #[test]
