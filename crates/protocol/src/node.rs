@@ -25,7 +25,7 @@ use crate::gossip::{Gossip, RollCall, draft_order};
 use crate::identity::{Claim, Departure, Gate, PauseDetector};
 use crate::local::{Local, ReplyTo};
 use crate::mending::{self, Backfills};
-use crate::serve::{self, Serve, ToReplica};
+use crate::serve::{self, Serve};
 
 use crate::message::Body;
 use crate::parked::{Parked, Waiting};
@@ -620,9 +620,8 @@ impl Node {
         if self.is_read_too_soon(&body) || self.is_sync_too_soon(from.node, &body) {
             return self.hold_message(from, body);
         }
-        if let Body::Serve(serve::Item::Request(_, serve::Request::Replica(ToReplica::Ask(ask)))) =
-            &body
-            && self.must_ask_time_for(&ask.key)
+        if let Body::Serve(serve::Item::Request(_, serve::Request::Replica(request))) = &body
+            && request.keys_asked().any(|key| self.must_ask_time_for(key))
         {
             return self.await_time(Held::Message(from, body.into()));
         }
@@ -807,8 +806,9 @@ impl Node {
     /// Does once what all the events of a turn can share, and sends what has come of them.
     fn end_turn(&mut self) {
         while self.gate.is_open() {
+            let have_reads_left = self.coordinator.end_turn(&mut self.local);
             self.serve.end_turn(&mut self.local.turn());
-            if self.local.peers.is_quiet() {
+            if self.local.peers.is_quiet() && !have_reads_left {
                 leases::timekeeper::ask_time(&mut self.local);
                 self.flush_channel();
                 if self.local.peers.is_quiet() {

@@ -4,7 +4,6 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::readers::Question;
 use crate::serve::{Reading, Untaken};
 use crate::timing::serve::LATE_WORK;
 
@@ -13,7 +12,6 @@ use crate::timing::serve::LATE_WORK;
 pub struct Basis(pub(super) Arc<Finished>);
 
 pub(super) struct Finished {
-    pub question: Question,
     pub reading: Reading,
     pub was_degraded: bool,
     /// The offers that the edit has had to give up so far.

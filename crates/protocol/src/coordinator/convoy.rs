@@ -1,12 +1,10 @@
-//! Requests for one key that travel together.
+//! Writes to one key that travel together.
 //!
 //! Each message about a key costs its owners a walk over the whole row, and a row grows with the writes
 //! in flight. If every request sent its own, a hot cart that fell behind would only fall further. So a
-//! request may wait a moment for others like it, and they go as one convoy: one read, or one allocation and one
+//! request may wait a moment for others like it, and they go as one convoy: one allocation and one
 //! delta. The more convoys a key has under way, and the slower its last one was, the longer the next
 //! gathers. Owners that slow down are thus sent fewer messages, however many requests there are.
-//!
-//! Nobody joins a convoy that has left, so whatever it finds was found after each of its riders asked.
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash};
@@ -104,11 +102,7 @@ impl<Route, Rider> Default for Convoys<Route, Rider> {
 }
 
 impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
-    pub fn join(&mut self, now: Time, route: Route, rider: Rider, weight: usize) {
-        self.join_since(now, now, route, rider, weight);
-    }
-
-    /// The same for a rider that has been waiting `since` then.
+    /// The rider has been waiting `since` then.
     pub fn join_since(
         &mut self,
         now: Time,
@@ -150,16 +144,6 @@ impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
         if is_clear {
             self.release(now, &route);
         }
-    }
-
-    pub fn send_alone(&mut self, now: Time, route: Route, rider: Rider) {
-        self.send(Convoy::of_one(route, rider, now));
-    }
-
-    /// The same, for a caller that takes the convoy on its way itself.
-    pub fn take_alone(&mut self, now: Time, route: Route, rider: Rider) -> Convoy<Route, Rider> {
-        self.send_alone(now, route, rider);
-        self.leaving.pop_back().expect("it has just been sent")
     }
 
     /// Sends riders of an earlier convoy round again, at once. They have been waiting `since` then.

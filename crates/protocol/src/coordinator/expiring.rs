@@ -3,11 +3,9 @@
 //! The node makes these writes, and the sweep's reads, as a client of itself.
 
 use cartwheel_ring::Key;
-use smallvec::SmallVec;
 
-use super::Progress;
-use super::readers::{Asker, Question, ReadConvoys, Reader, Readers, answer_all};
-use super::size_check::SizeChecks;
+use super::ballots::Ballots;
+use super::readers::{Asker, Party};
 use super::writers::{WriteConvoys, Writer};
 use crate::expiry::{Ending, Evidence};
 use crate::local::Local;
@@ -28,55 +26,41 @@ pub(super) struct Expiries {
     swept_keys: Map<Key, ()>,
 }
 
-/// The readers of one convoy, and what they will be shown.
+/// The readers of one key, and what they will be shown.
 struct Held {
-    question: Question,
-    readers: SmallVec<[Reader; 1]>,
-    found: Found,
+    readers: Party,
+    has_polled_for_tokens: bool,
+    found: Box<Found>,
     survivors: Option<bool>,
 }
 
 impl Expiries {
-    pub fn read_again(
-        local: &mut Local,
-        convoys: &mut ReadConvoys,
-        question: &Question,
-        readers: SmallVec<[Reader; 1]>,
-    ) -> Progress {
+    pub fn read_again(local: &mut Local, reads: &mut Ballots, readers: Party) {
         local.counters.expiry_checks += 1;
-        convoys.send_again(
-            local.now,
-            &question.for_expiry(majority(local, local.settings.r)),
-            local.now,
-            readers,
-        );
-        Progress::Done
+        let r = majority(local, local.settings.r);
+        reads.rejoin(readers, |it| it.ask_for_clocks(r));
     }
 
     pub fn save_first(
         &mut self,
-        question: &Question,
-        readers: SmallVec<[Reader; 1]>,
-        found: Found,
+        (readers, has_polled_for_tokens): (Party, bool),
+        found: Box<Found>,
         ending: Ending,
-    ) -> Progress {
-        self.arriving.push((
-            Held {
-                question: question.clone(),
-                readers,
-                found,
-                survivors: ending.survivors,
-            },
-            ending,
-        ));
-        Progress::Done
+    ) {
+        let held = Held {
+            readers,
+            has_polled_for_tokens,
+            found,
+            survivors: ending.survivors,
+        };
+        self.arriving.push((held, ending));
     }
 
     pub fn room_for_sweeps(&self) -> usize {
         MAX_SWEEPS.saturating_sub(self.sweeps.len())
     }
 
-    pub fn sweep(&mut self, local: &mut Local, convoys: &mut ReadConvoys, key: Key) {
+    pub fn sweep(&mut self, local: &mut Local, reads: &mut Ballots, key: Key) {
         if self.swept_keys.insert(key.clone(), ()).is_none() {
             local.counters.carts_swept += 1;
             let owners = local.owners_of(&key);
@@ -93,14 +77,14 @@ impl Expiries {
                 evidence: Evidence::Sweep,
                 ..Read::of(key)
             };
-            Readers::join(local, convoys, Asker::Client(ticket), read);
+            reads.join(Asker::Client(ticket), read);
         }
     }
 
     pub fn start_writes(&mut self, local: &mut Local, convoys: &mut WriteConvoys) {
         for (held, ending) in self.arriving.drain(..) {
             let (ticket, w) = (own_ticket(local), Some(majority(local, local.settings.w)));
-            let write = Write::of(held.question.key.clone(), Edit::Cart(ending.changes));
+            let write = Write::of(held.readers[0].key.clone(), Edit::Cart(ending.changes));
             Writer::start(local, convoys, ticket, Write { w, ..write }, local.now);
             self.readers += held.readers.len();
             self.saving.insert(ticket, held);
@@ -114,37 +98,32 @@ impl Expiries {
         Some(key)
     }
 
-    /// Goes on after a write that readers wait for.
+    /// Takes the reply to a write that readers wait for. Gives them, with their outcome and whether they have polled for their tokens.
     pub fn take_reply(
         &mut self,
         local: &mut Local,
-        convoys: &mut ReadConvoys,
-        checks: &mut SizeChecks,
         ticket: Ticket,
         reply: Option<Reply>,
-    ) {
-        let Some(held) = self.saving.remove(&ticket) else {
-            return;
-        };
-        self.readers -= held.readers.len();
+    ) -> Option<(Party, Result<Box<Found>, Refusal>, bool)> {
         let Held {
-            question,
             readers,
-            found,
+            has_polled_for_tokens,
+            mut found,
             survivors,
-        } = held;
+        } = self.saving.remove(&ticket)?;
+        self.readers -= readers.len();
         if let (Some(Reply::Saved(_)), Some(survivors)) = (&reply, survivors) {
             local.counters.expiries += 1;
             local.counters.partial_expiries += u64::from(survivors);
         }
         // A later read finds even a degraded write. One that reaches none of its holders goes by the clocks, as this one has.
         let degraded = !matches!(reply, Some(Reply::Saved(_)));
-        let outcome = if degraded && question.strict {
-            Err(Refusal::OnlyDegraded)
-        } else {
-            Ok(Found { degraded, ..found })
+        found.degraded = degraded;
+        let outcome = match degraded && readers[0].manner.strict {
+            true => Err(Refusal::OnlyDegraded),
+            false => Ok(found),
         };
-        answer_all(local, convoys, checks, &question, readers, outcome);
+        Some((readers, outcome, has_polled_for_tokens))
     }
 
     pub fn waiting_readers(&self) -> usize {

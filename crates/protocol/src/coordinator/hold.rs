@@ -78,10 +78,8 @@ impl Holding {
             serve::Reply::Again(page)
                 if (self.errand).start_over(&mut local.peers, (home, tag), &mut untaken) =>
             {
-                let (convoys, basis) = (&mut desk.read_convoys, &self.turn.basis);
-                let again =
-                    Readers::again(local, convoys, self.ticket, basis, (home, page), untaken);
-                desk.overtaken.push(again);
+                let basis = &self.turn.basis;
+                Readers::again(local, desk, self.ticket, basis, (home, page), untaken);
                 Progress::Done
             }
             _ => self.end_with_no_turn(local),

@@ -7,8 +7,9 @@ use cartwheel_ring::Space;
 
 use crate::local::Local;
 use crate::membership::Backing;
+use crate::serve::of_cart;
 use crate::serve::quorum::{self, Tally};
-use crate::{Evidence, Found, Moment, Read, expiry};
+use crate::{Evidence, Found, Read, expiry};
 
 /// The answer, if the read is of a cart that is in memory and has no deadline, and the node's leases make up its quorum.
 pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
@@ -48,20 +49,7 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
 
     let is_plain = is_plain && decoded.lacks_a_cause().is_none();
     (is_plain && has_tokens(&decoded) && !expiry::is_involved(&decoded)).then(|| Found {
-        row,
-        decoded,
-        values: Vec::new(),
-        next: None,
-        degraded: false,
-        source: crate::Source::FitCopy,
-        voters: Default::default(),
-        passed_over_an_owner: false,
-        remains: None,
         spent,
-        basis: None,
-        unheard: 0,
-        attempts: Default::default(),
-        moment: Moment::default(),
-        records: Default::default(),
+        ..of_cart(row, decoded, false)
     })
 }

@@ -9,9 +9,10 @@
 
 use std::sync::Arc;
 
+use super::ballots::Ballots;
 use super::basis::InTurn;
 use super::expiring::own_ticket;
-use super::readers::{Asker, ReadConvoys, Readers};
+use super::readers::Asker;
 use super::write::let_go;
 use super::writers::{Destination, WriteConvoys, Writer};
 use crate::local::Local;
@@ -49,7 +50,7 @@ impl Looks {
         self.waiting.values().map(|it| (&it.destination, it.since))
     }
 
-    pub fn begin_reads(&mut self, local: &mut Local, reads: &mut ReadConvoys) {
+    pub fn begin_reads(&mut self, local: &mut Local, reads: &mut Ballots) {
         for waiting in std::mem::take(&mut self.arriving) {
             local.counters.looks += 1;
             let (ticket, writer) = (own_ticket(local), &waiting.writer);
@@ -64,7 +65,7 @@ impl Looks {
                 ..Read::of(waiting.destination.key.clone())
             };
             let sought = writer.request.filter(|_| writer.renews()).map(|it| it.id);
-            Readers::join_seeking(local, reads, Asker::Client(ticket), read, sought);
+            reads.join_seeking(Asker::Client(ticket), read, sought);
             self.waiting.insert(ticket, waiting);
         }
     }

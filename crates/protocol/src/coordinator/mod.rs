@@ -1,6 +1,7 @@
 //! What the node that a client reached makes of its request: the reads and writes that it takes, and the answer.
 //! [`serve`] takes those to other nodes.
 
+mod ballots;
 mod basis;
 mod busy_keys;
 mod causes;
@@ -22,13 +23,14 @@ mod writers;
 
 use cartwheel_ring::{Key, NodeId};
 
+use self::ballots::{Balloting, Ballots};
 pub use self::basis::{Basis, InTurn};
 use self::busy_keys::BusyKeys;
 use self::expiring::Expiries;
 use self::finishing::Finishers;
 use self::hold::Holding;
 use self::looking::Looks;
-use self::readers::{Asker, ReadConvoys, Readers};
+use self::readers::{Asker, Readers};
 use self::recount::Recounts;
 use self::size_check::SizeChecks;
 use self::unheard::Unheard;
@@ -39,7 +41,7 @@ use crate::membership::Backing;
 use crate::message::Id;
 use crate::serve::quorum::Support;
 use crate::serve::{self, Inspection, Listing, Tag, Wake};
-use crate::{List, Map, Read, Reply, Request, Ticket, Time};
+use crate::{List, Map, Read, Reads, Reply, Request, Ticket, Time};
 
 /// Whether a request still needs its coordinator.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -74,6 +76,7 @@ pub(crate) struct Coordinator {
 
 /// A request that waits for other nodes.
 enum UnderWay {
+    Ballot(Box<Balloting>),
     Read(Box<Readers>),
     Write(Box<Writing>),
     Hold(Box<Holding>),
@@ -84,7 +87,7 @@ enum UnderWay {
 /// Where requests wait between their reads and writes.
 #[derive(Default)]
 struct Desk {
-    read_convoys: ReadConvoys,
+    reads: Ballots,
     write_convoys: WriteConvoys,
     busy_keys: BusyKeys,
     repairs: ReadRepairs,
@@ -94,8 +97,6 @@ struct Desk {
     recounts: Recounts,
     looks: Looks,
     unheard: Unheard,
-    /// The edits that have been overtaken during the present event.
-    overtaken: Vec<Readers>,
     wake: Wake,
     /// For the writes that wait for a read.
     early_wake: Wake,
@@ -104,6 +105,7 @@ struct Desk {
 impl UnderWay {
     fn advance(&mut self, local: &mut Local, desk: &mut Desk) -> Progress {
         match self {
+            Self::Ballot(balloting) => balloting.advance(local, desk),
             Self::Read(readers) => readers.advance(local, desk),
             Self::Write(writing) => writing.advance(local, desk),
             Self::Hold(holding) => holding.advance(local, desk),
@@ -127,6 +129,7 @@ impl UnderWay {
         reply: serve::Reply,
     ) -> Progress {
         match self {
+            Self::Ballot(it) => (it.ballot).hear(&mut local.turn(), from, tag.round, reply),
             Self::Read(readers) => readers
                 .reading
                 .hear(&mut local.turn(), from, tag.round, reply),
@@ -183,9 +186,7 @@ impl Coordinator {
                 local.counters.leased_reads += 1;
                 return local.reply(ticket, Reply::Found(found.into()));
             }
-            Request::Read(read) => {
-                Readers::join(local, &mut desk.read_convoys, Asker::Client(ticket), *read)
-            }
+            Request::Read(read) => desk.reads.join(Asker::Client(ticket), *read),
             Request::Write(write)
                 if write.only_holds
                     && let Some(turn) = write.turn.clone() =>
@@ -226,16 +227,40 @@ impl Coordinator {
 
     fn begin(&mut self, local: &mut Local, new: impl FnOnce(&mut Local, Id) -> UnderWay) {
         let id = local.new_id();
-        let mut request = new(local, id);
+        let request = new(local, id);
+        self.go_on_with(local, id, request);
+    }
+
+    fn go_on_with(&mut self, local: &mut Local, id: Id, mut request: UnderWay) {
         if request.advance(local, &mut self.desk) == Progress::UnderWay {
             self.under_way.insert(id, request);
         }
     }
 
+    /// Sends the reads of a turn on their way. Says whether any has left.
+    pub fn end_turn(&mut self, local: &mut Local) -> bool {
+        let have_left = self.send_ballots(local);
+        if have_left {
+            self.start_convoys(local);
+        }
+        have_left
+    }
+
+    fn send_ballots(&mut self, local: &mut Local) -> bool {
+        let drafts = self.desk.reads.take_drafts(local);
+        let are_any = !drafts.is_empty();
+        for draft in drafts {
+            self.begin(local, |local, id| {
+                UnderWay::Ballot(Balloting::new(local, id, draft).into())
+            });
+        }
+        are_any
+    }
+
     /// Reads carts that have fallen due, which expires them.
     pub fn sweep(&mut self, local: &mut Local, due: Vec<Key>) {
         for key in due {
-            (self.desk.expiries).sweep(local, &mut self.desk.read_convoys, key);
+            (self.desk.expiries).sweep(local, &mut self.desk.reads, key);
             self.start_convoys(local);
         }
     }
@@ -246,22 +271,21 @@ impl Coordinator {
 
     /// Whatever happens may send some on their way.
     fn start_convoys(&mut self, local: &mut Local) {
-        while let Some(readers) = self.desk.overtaken.pop() {
-            self.begin(local, |_, id| UnderWay::Read(readers.under(id).into()));
+        while let Some((id, readers)) = self.desk.reads.going_on.pop() {
+            self.go_on_with(local, id, UnderWay::Read(readers));
         }
         let desk = &mut self.desk;
-        desk.recounts.begin_reads(local, &mut desk.read_convoys);
-        desk.looks.begin_reads(local, &mut desk.read_convoys);
+        desk.recounts.begin_reads(local, &mut desk.reads);
+        desk.looks.begin_reads(local, &mut desk.reads);
         while let Some((ticket, reply)) = local.own_replies.pop() {
             desk.take_own_reply(local, ticket, reply);
         }
-        (desk.size_checks).start(local, &mut desk.read_convoys, &mut desk.write_convoys);
+        (desk.size_checks).start(local, &mut desk.reads, &mut desk.write_convoys);
+        // A lease counts only during the event that brings its read.
+        if local.settings.reads == Reads::Local {
+            self.send_ballots(local);
+        }
         if local.peers.has_heard_all() {
-            while let Some(convoy) = self.desk.read_convoys.next_to_leave() {
-                self.begin(local, |local, id| {
-                    UnderWay::Read(Readers::new(local, id, convoy).into())
-                });
-            }
             while let Some((ticket, list)) = self.early_listings.pop() {
                 self.begin(local, |local, id| {
                     UnderWay::Listing(ticket, Listing::new(&mut local.turn(), id, list).into())
@@ -281,6 +305,7 @@ impl Coordinator {
         }
         let desk = &self.desk;
         if !local.own_replies.is_empty()
+            || !desk.reads.going_on.is_empty()
             || !desk.recounts.arriving.is_empty()
             || !desk.looks.arriving.is_empty()
         {
@@ -337,7 +362,6 @@ impl Coordinator {
         desk.looks.tick(local, &mut desk.write_convoys);
         desk.prepare_for_delayed_writes(local);
         desk.repairs.send_due(local);
-        desk.read_convoys.tick(local.now);
         desk.write_convoys.tick(local.now);
         self.start_convoys(local);
     }
@@ -346,7 +370,8 @@ impl Coordinator {
     pub fn abandon(&mut self, local: &mut Local, unwanted: Unwanted) {
         self.under_way.retain(|_, request| {
             let progress = match request {
-                UnderWay::Read(read) => read.abandon(local, &mut self.desk.read_convoys, unwanted),
+                UnderWay::Ballot(it) => it.abandon(local, &mut self.desk, unwanted),
+                UnderWay::Read(read) => read.abandon(local, &mut self.desk, unwanted),
                 UnderWay::Write(write) => write.abandon(local, &mut self.desk, unwanted),
                 UnderWay::Listing(ticket, listing) if unwanted.includes(Some(*ticket)) => {
                     listing.end(&mut local.peers);
@@ -364,13 +389,13 @@ impl Coordinator {
 
     pub fn in_flight(&self) -> usize {
         let desk = &self.desk;
-        self.under_way.len()
+        (self.under_way.len()).saturating_sub(desk.reads.under_way)
             + self.early_listings.len()
             + desk.size_checks.waiting_writers()
             + desk.recounts.waiting_writers()
             + desk.looks.waiting_writers()
             + desk.expiries.waiting_readers()
-            + desk.read_convoys.passengers()
+            + desk.reads.readers()
             + desk.write_convoys.passengers()
     }
 }
@@ -400,9 +425,10 @@ impl Desk {
             if let Some(Reply::Found(found)) = reply {
                 self.finishers.begin(local, key, &found);
             }
-        } else {
-            let (convoys, checks) = (&mut self.read_convoys, &mut self.size_checks);
-            (self.expiries).take_reply(local, convoys, checks, ticket, reply);
+        } else if let Some((party, outcome, has_polled)) =
+            self.expiries.take_reply(local, ticket, reply)
+        {
+            self.answer(local, party, outcome, has_polled);
         }
     }
 }

@@ -15,8 +15,9 @@ use cartwheel_causal::{Field, Row};
 use cartwheel_ring::{Key, NodeId};
 use smallvec::SmallVec;
 
+use super::ballots::Ballots;
 use super::expiring::own_ticket;
-use super::readers::{Asker, ReadConvoys, Readers};
+use super::readers::Asker;
 use crate::local::Local;
 use crate::message::Id;
 use crate::report::reported_part;
@@ -110,7 +111,7 @@ impl Recounts {
         self.adds
     }
 
-    pub fn begin_reads(&mut self, local: &mut Local, convoys: &mut ReadConvoys) {
+    pub fn begin_reads(&mut self, local: &mut Local, convoys: &mut Ballots) {
         for recount in std::mem::take(&mut self.arriving) {
             self.adds += recount.adds.len();
             let is_silent = |owner: &NodeId| local.peers.link(*owner) == Standing::Silent;
@@ -121,7 +122,7 @@ impl Recounts {
             local.counters.recounts += 1;
             let (ticket, read) = (own_ticket(local), Read::of(recount.key.clone()));
             self.reading.insert(ticket, recount);
-            Readers::join(local, convoys, Asker::Client(ticket), read);
+            convoys.join(Asker::Client(ticket), read);
         }
     }
 

@@ -34,7 +34,8 @@ use cartwheel_causal::{
 use cartwheel_ring::NodeId;
 use smallvec::SmallVec;
 
-use super::readers::{Asker, ReadConvoys, Readers};
+use super::ballots::Ballots;
+use super::readers::Asker;
 use super::writers::{Destination, WriteConvoys, Writer};
 use crate::local::Local;
 use crate::message::Id;
@@ -107,7 +108,7 @@ impl SizeChecks {
     }
 
     /// Takes the next step for each batch that has been added.
-    pub fn start(&mut self, local: &mut Local, reads: &mut ReadConvoys, writes: &mut WriteConvoys) {
+    pub fn start(&mut self, local: &mut Local, reads: &mut Ballots, writes: &mut WriteConvoys) {
         for batch in self.arriving.drain(..) {
             // Writers go round in batches that are all at the same step.
             if let SizeCheck::AskingOwners {
@@ -132,7 +133,7 @@ impl SizeChecks {
                 shares_receipts: batch.writers.iter().any(|it| it.request.is_some()),
                 ..Read::of(batch.destination.key.clone())
             };
-            Readers::join(local, reads, Asker::SizeCheck(id), read);
+            reads.join(Asker::SizeCheck(id), read);
             self.writers += batch.writers.len();
             self.reading.insert(id, batch);
         }

@@ -99,14 +99,7 @@ impl Writing {
             {
                 desk.write_convoys.arrived(local.now, &self.convoy);
                 let ticket = desk.looks.take_overtaken(local, writer);
-                desk.overtaken.push(Readers::again(
-                    local,
-                    &mut desk.read_convoys,
-                    ticket,
-                    basis,
-                    (home, page),
-                    untaken,
-                ));
+                Readers::again(local, desk, ticket, basis, (home, page), untaken);
                 return Progress::Done;
             }
             serve::Reply::Moved(spared) if self.errand.was_saving(home, tag) => {
@@ -228,7 +221,7 @@ impl Writing {
                 return None;
             }
             Handover::Done(since)
-                if edit.is_some_and(|(_, it)| it.0.reading.subject().1 < since) =>
+                if edit.is_some_and(|(_, it)| it.0.reading.canvass.began < since) =>
             {
                 if !desk.looks.take_outdated(now, first) {
                     local.reply(first.ticket, Reply::Refused(Refusal::Unavailable));

@@ -201,7 +201,9 @@ impl Node {
                 body,
                 Body::Serve(serve::Item::Request(
                     _,
-                    serve::Request::Replica(ToReplica::Ask(_) | ToReplica::List(_))
+                    serve::Request::Replica(
+                        ToReplica::Ask(_) | ToReplica::Question(_) | ToReplica::List(_)
+                    )
                 ))
             )
     }

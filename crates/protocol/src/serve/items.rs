@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub(crate) use super::peers::failed_holders::Company;
+pub(crate) use super::read::question::{Answers, Asked, Question};
 use super::read::receipts::Tips;
 use super::{Remark, SharedDelta, Shipment, Word};
 use crate::Time;
@@ -165,6 +166,8 @@ pub(crate) enum ToReplica {
     Sync,
     /// Answered by [`Reply::Word`]. Since level 13.
     Ship(Shipment),
+    /// Answered by [`Reply::Answers`]. Since level 13.
+    Question(Question),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -205,6 +208,7 @@ pub(crate) enum Reply {
     /// An owner has said [`CopyNews::TooLate`], and the home has given the delta up.
     TooLate,
     Word(Word),
+    Answers(Answers),
 }
 
 /// How a write ended, as a home that offered it dots is told.
@@ -528,7 +532,7 @@ pub(crate) struct Acknowledgement {
     pub promised: Vec<(NodeId, Option<Id>)>,
 }
 
-/// Asks what a replica has of a key.
+/// A [`Question`] about one key, as level 12 has it. It gets a [`Reply::Answer`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Ask {
     pub key: Key,

@@ -304,7 +304,7 @@ impl Group {
         }
         tally.awaits_backing = quorum::awaits_backing(&tally, backing);
         match quorum::verdict(&tally) {
-            Verdict::Wait => wake.by(turn.now + ASK_AGAIN_AFTER),
+            Verdict::Wait | Verdict::Split => wake.by(turn.now + ASK_AGAIN_AFTER),
             Verdict::Refused(refusal) => return Err(refusal),
             Verdict::Answer | Verdict::Degraded | Verdict::AnyCopy => {
                 (self.is_complete, self.is_degraded) = (true, true)

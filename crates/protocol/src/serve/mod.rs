@@ -43,8 +43,12 @@ pub(crate) use self::keepers::{Handover, Keepers, Unanswered};
 pub(crate) use self::listing::Listing;
 pub(crate) use self::peers::{Duty, Holder, Life, Peers, Standing, Waiter};
 pub(crate) use self::poll::{Outlook, Poll};
-pub(crate) use self::read::{Cause, Reading, Repair, quorum};
+pub(crate) use self::read::{
+    Ballot, Canvass, Cause, Footing, Lack, Manner, Particulars, Reading, Repair, Setback, Subject,
+    of_cart, quorum,
+};
 use self::replica::Replica;
+pub(crate) use self::replica::Seat;
 use self::reverts::Reverts;
 pub(crate) use self::shipping::{Places, Remark, SharedDelta, Shipment, Terms, Word};
 pub(crate) use self::turn::Turn;

@@ -177,6 +177,39 @@ impl Poll {
         self.waiter.id = id;
     }
 
+    /// What has been heard, for further rounds whose replies come under `id`.
+    pub fn narrowed(&self, id: Id) -> Self {
+        Self {
+            waiter: Waiter {
+                id,
+                count: 1,
+                ..self.waiter
+            },
+            partitions: SmallVec::new(),
+            owners: self.owners.clone(),
+            holders: Vec::new(),
+            voices: self.voices.clone(),
+            ..*self
+        }
+    }
+
+    /// Call before it asks anybody.
+    pub fn stand_for(&mut self, readers: usize) {
+        self.waiter.count = readers.try_into().unwrap_or(u16::MAX);
+    }
+
+    pub fn first_partition(&self) -> Partition {
+        self.partitions[0]
+    }
+
+    /// Whether it has met anything that may concern only some of its partitions.
+    pub fn is_particular(&self) -> bool {
+        self.hidden != Hidden::Nothing
+            || self.has_met_another_ring
+            || self.has_heard_a_caretaker()
+            || self.newcomers().next().is_some()
+    }
+
     pub fn has_holders(&self) -> bool {
         !self.holders.is_empty()
     }

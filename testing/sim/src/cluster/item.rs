@@ -121,6 +121,11 @@ impl Item {
         }
     }
 
+    /// How many keys it asks for, if it is a read's question.
+    pub fn keys_asked(&self) -> usize {
+        self.message.keys_asked()
+    }
+
     /// Its encoded size.
     pub fn bytes(&self) -> usize {
         let mut bytes = Vec::new();

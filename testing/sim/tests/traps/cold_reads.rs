@@ -383,7 +383,9 @@ fn read_from_slow_disks(most_questions: usize) {
     let mut keys = filled_carts(&mut cluster, 600);
     keys.retain(|key| !cluster.owners(key).contains(&0));
     (cluster.hosts()).for_each(|host| cluster.slow_reads(host, millis(400)));
-    let asked = cluster.count(|item| item.asks_for_read());
+    let asked = std::rc::Rc::new(std::cell::Cell::new(0));
+    let count = asked.clone();
+    cluster.watch(move |item| count.set(count.get() + item.keys_asked()));
     let reads = Vec::from_iter(keys[..250].iter().map(|key| {
         let read = Read {
             r: 2,

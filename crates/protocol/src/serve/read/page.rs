@@ -22,29 +22,7 @@ pub(in crate::serve) fn answer(
     degraded: bool,
 ) -> (Found, Vec<(Dot, Bytes)>) {
     if read.key.space() == Space::Cart {
-        // Each copy may have had only one of two removals.
-        let (encoded, whole) = (whole.ending_reprieves())
-            .map_or((encoded, whole), |it| (it.encode().into(), Arc::new(it)));
-        return (
-            Found {
-                row: encoded,
-                decoded: whole,
-                values: Vec::new(),
-                next: None,
-                degraded,
-                source: Source::FitCopy,
-                voters: Default::default(),
-                passed_over_an_owner: false,
-                remains: None,
-                spent: None,
-                basis: None,
-                unheard: 0,
-                attempts: Default::default(),
-                moment: Moment::default(),
-                records: Default::default(),
-            },
-            Vec::new(),
-        );
+        return (of_cart(encoded, whole, degraded), Vec::new());
     }
     let whole = whole.versions_left(&read.page);
     let value_of = |dot: Dot| {
@@ -82,22 +60,38 @@ pub(in crate::serve) fn answer(
     );
     (
         Found {
-            row: page.encode().into(),
-            decoded: Arc::new(page),
             values: bare,
             next: next.map(|until| whole.cursor_after(&read.page, until)),
-            degraded,
-            source: Source::FitCopy,
-            voters: Default::default(),
-            passed_over_an_owner: false,
-            remains: None,
-            spent: None,
-            basis: None,
-            unheard: 0,
-            attempts: Default::default(),
-            moment: Moment::default(),
-            records: Default::default(),
+            ..of_row(page.encode().into(), Arc::new(page), degraded)
         },
         values,
     )
+}
+
+pub(crate) fn of_cart(encoded: Bytes, whole: Arc<Row>, degraded: bool) -> Found {
+    // Each copy may have had only one of two removals.
+    match whole.ending_reprieves() {
+        Some(ended) => of_row(ended.encode().into(), Arc::new(ended), degraded),
+        None => of_row(encoded, whole, degraded),
+    }
+}
+
+fn of_row(encoded: Bytes, whole: Arc<Row>, degraded: bool) -> Found {
+    Found {
+        row: encoded,
+        decoded: whole,
+        values: Vec::new(),
+        next: None,
+        degraded,
+        source: Source::FitCopy,
+        voters: Default::default(),
+        passed_over_an_owner: false,
+        remains: None,
+        spent: None,
+        basis: None,
+        unheard: 0,
+        attempts: Default::default(),
+        moment: Moment::default(),
+        records: Default::default(),
+    }
 }

@@ -77,6 +77,8 @@ pub(crate) enum Verdict {
     /// Degraded, and with the copies of replicas that have not caught up.
     AnyCopy,
     Refused(Refusal),
+    /// The keys of a ballot are to be polled one by one.
+    Split,
 }
 
 fn may_rely_on_clocks(tally: &Tally) -> bool {

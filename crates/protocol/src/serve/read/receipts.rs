@@ -128,6 +128,11 @@ impl Tips {
         (tips.len() <= MAX_TIPS).then_some(Self(tips))
     }
 
+    /// How many there may be.
+    pub(super) fn most_of(dots: &Dots) -> usize {
+        dots.spans().take(MAX_TIPS).count()
+    }
+
     /// Those of a replica's receipts that the reader is likely to want.
     pub(in crate::serve) fn wanted_of(&self, held: &Dots) -> Dots {
         let beyond = |span: Span| {

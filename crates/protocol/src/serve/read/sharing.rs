@@ -82,7 +82,7 @@ struct Uncompared;
 pub(super) struct Sharing {
     stage: Stage,
     round: Option<Box<Round>>,
-    is_degraded: bool,
+    pub is_degraded: bool,
     /// The values at hand.
     pub receipts: Receipts,
     /// Those that may be on fewer than two disks.
@@ -98,10 +98,6 @@ pub(super) struct Sharing {
 }
 
 impl Sharing {
-    pub fn has_begun(&self) -> bool {
-        self.round.is_some()
-    }
-
     /// For a read that has ended with the `earlier` receipts, and takes in a copy with the `later`. It goes through its further
     /// rounds again if those may be twins.
     pub fn resume(&mut self, is_degraded: bool, earlier: &Dots, later: &Dots) {
@@ -231,7 +227,7 @@ impl Reading {
                 };
             }
         };
-        round.send_due(turn.peers, self.poll.waiter(), turn.now);
+        round.send_due(turn.peers, self.canvass.poll.waiter(), turn.now);
         self.sharing.round = Some(round);
         wake.by(turn.now + ASK_AGAIN_AFTER);
         None
@@ -248,7 +244,7 @@ impl Reading {
             Some(round) if self.is_worth_waiting_for(turn, &round) => Some(round),
             round => {
                 if let Some(round) = round.filter(|it| it.needed > 0) {
-                    round.end(turn.peers, self.poll.waiter());
+                    round.end(turn.peers, self.canvass.poll.waiter());
                     self.sharing.give_up_on(&round);
                 }
                 self.next_round(turn).unwrap_or(None)
@@ -257,7 +253,7 @@ impl Reading {
         let Some(mut round) = round else {
             return Some(Ok(self.finish(turn, true)));
         };
-        round.send_due(turn.peers, self.poll.waiter(), turn.now);
+        round.send_due(turn.peers, self.canvass.poll.waiter(), turn.now);
         self.sharing.round = Some(round);
         wake.by(turn.now + ASK_AGAIN_AFTER);
         None
@@ -297,8 +293,8 @@ impl Reading {
         let may_be_cut_off = self.sharing.is_degraded
             || (!merged.receipts().is_empty()
                 && self.answered.iter().all(is_near)
-                && self.poll.owners.iter().any(is_missing));
-        let is_alone = may_be_cut_off || copies.count() < self.poll.owners.len().min(2);
+                && self.canvass.poll.owners.iter().any(is_missing));
+        let is_alone = may_be_cut_off || copies.count() < self.canvass.poll.owners.len().min(2);
         let needs_receipts = is_alone || self.read.with_receipts;
         if self.copies.len() == 1 && (!needs_receipts || merged.receipts().is_empty()) {
             return Ok(None);
@@ -394,7 +390,7 @@ impl Reading {
             },
         );
         let fullest = shown[differences.fullest].node;
-        let others = self.poll.owners.iter().copied();
+        let others = self.canvass.poll.owners.iter().copied();
         let others = others.filter(|it| *it != fullest && !self.sharing.is_degraded);
         let nodes = [fullest].into_iter().chain(others);
         let mut round = Round::new(turn, request.clone(), bytes, nodes, 1);
@@ -444,9 +440,9 @@ impl Reading {
         let holders = SmallVec::<[_; 3]>::from_iter(voters().filter(has_it_all).map(|it| it.node));
         // The copy of a fallback or a newcomer is no sign that a further voter is there.
         let wanted = (turn.settings.w.min(shown.len()))
-            .min(self.poll.votes(turn).max(2))
+            .min(self.canvass.poll.votes(turn).max(2))
             .max(2 * usize::from(shares_receipts))
-            .min(self.poll.owners.len());
+            .min(self.canvass.poll.owners.len());
         if !shares_receipts && holders.len() >= wanted {
             return None;
         }
@@ -467,15 +463,17 @@ impl Reading {
         };
         let (request, bytes) = sharing(merged.clone(), merged.receipts());
         let others = self
+            .canvass
             .poll
             .owners
             .iter()
             .copied()
             .filter(|it| !holders.contains(it));
         let others = others.chain(
-            self.poll
+            self.canvass
+                .poll
                 .caretakers(turn)
-                .filter(|it| !self.poll.owners.contains(it)),
+                .filter(|it| !self.canvass.poll.owners.contains(it)),
         );
         let needed = wanted.saturating_sub(holders.len()).max(1);
         let mut round = Round::new(turn, request, bytes, others, needed);
@@ -513,8 +511,8 @@ impl Reading {
                 let page = &self.copies[asked.copy.or(asked.hints)?];
                 Some(Shown {
                     node: asked.node,
-                    votes: self.poll.readiness(asked.node) == Readiness::Quorum
-                        && self.poll.owners.contains(&asked.node),
+                    votes: self.canvass.poll.readiness(asked.node) == Readiness::Quorum
+                        && self.canvass.poll.owners.contains(&asked.node),
                     is_hint: asked.copy.is_none(),
                     is_everywhere: page.is_everywhere,
                     row: Row::decode(&page.row).ok()?,
@@ -594,7 +592,7 @@ impl Reading {
             }) => {
                 let counts = match &self.sharing.rivals {
                     Some(rivals) => receipts.includes(rivals),
-                    None => owners == Some(self.poll.owners.digest()),
+                    None => owners == Some(self.canvass.poll.owners.digest()),
                 };
                 if round.replied(turn.now, from, counts)
                     && let (Stage::Comparing, ToReplica::Share { parcel, .. }) =
@@ -617,7 +615,7 @@ impl Reading {
 
     pub(super) fn end_sharing(&self, peers: &mut Peers) {
         if let Some(round) = &self.sharing.round {
-            round.end(peers, self.poll.waiter());
+            round.end(peers, self.canvass.poll.waiter());
         }
     }
 }

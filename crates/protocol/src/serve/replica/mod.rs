@@ -9,6 +9,7 @@ use cartwheel_disk::Urgency;
 use cartwheel_ring::{Key, NodeId};
 
 use self::confirming::Confirming;
+pub(crate) use self::showing::Seat;
 use super::holdings::Holdings;
 use super::{CopyNews, Reply, Tag, ToReplica, Turn, Word};
 use crate::store::{Hold, StoreUnavailable};
@@ -132,15 +133,13 @@ impl Replica {
                         .confirming
                         .defer(turn, (from, tag), Reply::Synced, None);
                 }
-                ToReplica::Ask(ask) => {
-                    let answer = showing::answer(turn, holdings, ask)?;
-                    // An expiry is shown only once it is on disk. So are more keyed writes than a context can name.
-                    if turn.store.has_unsynced_expiry(&ask.key)
-                        || turn.store.has_many_unsynced_receipts(&ask.key)
-                    {
-                        return self.confirming.defer(turn, (from, tag), answer, None);
+                ToReplica::Ask(_) | ToReplica::Question(_) => {
+                    match showing::answer(turn, holdings, request)? {
+                        (answer, true) => {
+                            return self.confirming.defer(turn, (from, tag), answer, None);
+                        }
+                        (answer, false) => answer,
                     }
-                    answer
                 }
                 ToReplica::List(request) => list::list(turn, holdings, request)?,
                 ToReplica::Receipts(key, dots) => showing::receipts(turn, key, dots)?,

@@ -1,68 +1,117 @@
 //! A replica's part in a read, and in the second round that `serve/read/sharing.rs` explains.
 
-use cartwheel_causal::{Dots, Row};
-use cartwheel_ring::{Key, Partition, Space};
+use cartwheel_causal::{Dot, Dots, Row};
+use cartwheel_ring::{Key, OwnerSet, Partition, Space};
 
 use crate::idempotency::{IdempotencyId, MAX_IN_CONTEXT, Receipt, Receipts};
+use crate::pairs::Covering;
 use crate::readiness::Readiness;
 use crate::serve::holdings::Holdings;
 use crate::serve::items::{Copies, Tenure};
 use crate::serve::read::receipts::MAX_FETCHED;
-use crate::serve::{Ask, Reply, Shared, Turn, Vote};
+use crate::serve::{Answers, Asked, Question, Reply, Shared, ToReplica, Turn, Vote};
 use crate::store::{Page, PageStart, Parcel, StoreUnavailable, read_all};
 
+/// A larger copy would delay the other keys of its question.
+const MOST_BYTES_AMONG_MANY: usize = 16 << 10;
+
+/// All that may make a node's votes differ in two partitions.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Seat {
+    owners: OwnerSet,
+    readiness: Readiness,
+    has_moved_in: bool,
+    covering: Covering,
+    leased_votes: u8,
+    in_care: Option<Partition>,
+}
+
+/// Also says whether the reply must wait for the disk.
 pub(super) fn answer(
     turn: &mut Turn,
     holdings: &Holdings,
-    ask: &Ask,
-) -> Result<Reply, StoreUnavailable> {
-    let Ask {
-        key,
-        page,
-        unwanted,
-        have,
-        tips,
-        copies,
-        evidence,
-    } = ask;
-    let partition = turn.partition_of(key);
-    let is_fit = turn.partitions.of(partition).readiness > Readiness::WriteOnly;
-    let attempts = match copies {
-        Copies::AnyWithAttempts(ids) => turn.attempts_under(partition, ids),
+    request: &ToReplica,
+) -> Result<(Reply, bool), StoreUnavailable> {
+    match request {
+        ToReplica::Question(question) if !question.keys.is_empty() => {
+            answers(turn, holdings, question).map(|(it, waits)| (Reply::Answers(it), waits))
+        }
+        ToReplica::Ask(ask) => {
+            answers(turn, holdings, &ask.into()).map(|(it, waits)| (it.into_answer(), waits))
+        }
+        _ => Ok((Reply::Unable, false)),
+    }
+}
+
+fn answers(
+    turn: &mut Turn,
+    holdings: &Holdings,
+    question: &Question,
+) -> Result<(Answers, bool), StoreUnavailable> {
+    let first = turn.partition_of(&question.keys[0].key);
+    let (seat, mut vote, mut is_mixed) = (turn.seat(first), turn.vote(first), false);
+    for Asked { key, .. } in &question.keys {
+        let partition = turn.partition_of(key);
+        if turn.seat(partition) != seat {
+            (vote, is_mixed) = (vote.least(&turn.vote(partition)), true);
+        }
+        vote.released_in = vote.released_in.max(holdings.released_in(partition));
+    }
+    let shows = vote.readiness > Readiness::WriteOnly || !matches!(question.copies, Copies::Fit);
+    let (mut pages, mut left_out) = (Vec::new(), Vec::new());
+    let (mut must_wait, mut outcome) = (false, Ok(()));
+    for (place, asked) in (0..=u8::MAX).zip(&question.keys).filter(|_| shows) {
+        // It goes on, so that the device is asked for all the cold rows at once.
+        match news(turn, question, asked) {
+            Ok(Some(page)) if page.bytes() > MOST_BYTES_AMONG_MANY && question.keys.len() > 1 => {
+                left_out.push(place)
+            }
+            Ok(page) => pages.extend(page.map(|it| (place, it))),
+            Err(cold) => outcome = Err(cold),
+        }
+        // An expiry is shown only once it is on disk. So are more keyed writes than a context can name.
+        must_wait |= turn.store.has_unsynced_expiry(&asked.key)
+            || turn.store.has_many_unsynced_receipts(&asked.key);
+    }
+    let answers = Answers {
+        vote,
+        is_mixed,
+        pages,
+        left_out,
+        witness: turn.witness(question.evidence),
+    };
+    outcome.map(|()| (answers, must_wait))
+}
+
+/// This node's copy, unless the asker has it.
+fn news(
+    turn: &mut Turn,
+    question: &Question,
+    Asked { key, have, tips }: &Asked,
+) -> Result<Option<Page>, StoreUnavailable> {
+    let attempts = match &question.copies {
+        Copies::AnyWithAttempts(ids) => turn.attempts_under(turn.partition_of(key), ids),
         Copies::Fit | Copies::Any => Ok(Vec::new()),
     };
-    let is_news = (is_fit || !matches!(copies, Copies::Fit))
-        && (*have != Some(turn.store.digest(key)?)
-            || attempts.as_ref().is_ok_and(|it| !it.is_empty())
-            || !turn.store.unsynced_receipts(key).is_empty());
-    let start = PageStart {
-        from: *page,
-        unwanted,
-    };
-    let mut page = is_news.then(|| turn.page(key, start)).transpose()?;
-    let attempts = Receipts::new(attempts?, Dots::default());
-    if let Some(page) = &mut page {
-        page.receipts.add(attempts);
+    let is_news = *have != Some(turn.store.digest(key)?)
+        || attempts.as_ref().is_ok_and(|it| !it.is_empty())
+        || !turn.store.unsynced_receipts(key).is_empty();
+    if !is_news {
+        return attempts.map(|_| None);
     }
-    if let Some((page, tips)) = page.as_mut().zip(tips.as_ref()) {
+    let whole = (Dot::FIRST, Row::default());
+    let (from, unwanted) = question.start.as_deref().unwrap_or(&whole);
+    let from = *from;
+    let mut page = turn.page(key, PageStart { from, unwanted })?;
+    (page.receipts).add(Receipts::new(attempts?, Dots::default()));
+    if let Some(tips) = tips {
         let row = turn.store.decode(key, &page.row)?;
         let wanted = tips.wanted_of(row.receipts());
         let wanted = wanted.without(&page.receipts.dots());
-        (page.receipts).add(
-            turn.store
-                .receipts(key, row.receipts(), &wanted, usize::MAX)?,
-        );
+        let values = (turn.store).receipts(key, row.receipts(), &wanted, usize::MAX)?;
+        page.receipts.add(values);
     }
-    let witness = turn.witness(*evidence);
-    let vote = Vote {
-        released_in: holdings.released_in(partition),
-        ..turn.vote(partition)
-    };
-    Ok(Reply::Answer {
-        vote,
-        page,
-        witness,
-    })
+    Ok(Some(page))
 }
 
 impl Turn<'_> {
@@ -97,6 +146,18 @@ impl Turn<'_> {
             self.store
                 .has_had_since(self.store.digest_of(key, row), batch)
         })
+    }
+
+    pub fn seat(&mut self, partition: Partition) -> Seat {
+        let state = self.partitions.of(partition);
+        Seat {
+            owners: self.view.ring().owner_set(partition),
+            readiness: state.readiness,
+            has_moved_in: state.has_moved_in(),
+            covering: self.partitions.pairs.covering(partition),
+            leased_votes: self.leased_votes(partition) as u8,
+            in_care: Some(partition).filter(|it| self.partitions.caretaking.includes(*it)),
+        }
     }
 
     /// For a copy that is shown as the read begins, so that none can have been let go meanwhile.

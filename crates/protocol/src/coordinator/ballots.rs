@@ -1,0 +1,429 @@
+//! The reads of a turn, on their way to a [ballot](Ballot) and from it.
+//!
+//! They leave as the turn ends. The more ballots their owners have under way, the longer the next one gathers, so owners that slow
+//! down are sent fewer questions. Nobody joins a ballot that has left, so whatever it finds was found after each of its readers asked.
+
+use std::mem::take;
+use std::time::Duration;
+
+use smallvec::smallvec;
+
+use super::readers::{Apart, Asker, Party, Reader, Readers, Watch, hindrance_of};
+use super::{Desk, Progress, Unwanted, causes, support};
+use crate::idempotency::IdempotencyId;
+use crate::local::Local;
+use crate::message::Id;
+use crate::serve::quorum::Verdict;
+use crate::serve::{Ballot, Cause, Lack, Manner, Particulars, Seat, Setback, Subject};
+use crate::time::millis;
+use crate::timing::write::{ANSWER_WITHIN, LONGEST_GATHERING};
+use crate::{Evidence, Level, Map, Read, Reads, Refusal, Time};
+
+/// With fewer than this under way a ballot leaves at once.
+const FREE_BALLOTS: u32 = 4;
+/// Each further one adds this to the time between departures, up to a limit.
+const GAP_PER_BALLOT: Duration = Duration::from_micros(100);
+const LONGEST_GAP: Duration = millis(1);
+/// Hundreds of entries can swamp an owner with a few ballots each for one key. So whatever one took beyond this, its next waits too,
+/// unless it would be the only one.
+const SLOW_TRIP: Duration = millis(200);
+
+/// The reads that have yet to leave.
+#[derive(Default)]
+pub(super) struct Ballots {
+    arriving: Vec<Reader>,
+    /// By the digest of the owners, while they have readers or ballots.
+    lines: Map<u32, Line>,
+    /// Those that have readers.
+    waiting: Vec<u32>,
+    /// By the hashes of their keys, where the readers of one departure are: in which ballot, and at which place.
+    places: Map<u64, (usize, usize)>,
+    /// How many are in lines or ballots, or have gone on.
+    readers: usize,
+    /// How many requests under way have some of those.
+    pub under_way: usize,
+    /// The keys that go on by themselves during the present event.
+    pub going_on: Vec<(Id, Box<Readers>)>,
+}
+
+#[derive(Default)]
+struct Line {
+    readers: Vec<Reader>,
+    under_way: u32,
+    last_left: Time,
+    /// If the last ballot with one key was slow: the hash of that, and how long its next is to gather.
+    slow: Option<(u64, Duration)>,
+    /// Its readers, and when the first came.
+    held: (Vec<Reader>, Time),
+}
+
+impl Line {
+    fn is_empty(&self) -> bool {
+        self.readers.is_empty() && self.held.0.is_empty()
+    }
+
+    fn add(&mut self, now: Time, reader: Reader) {
+        if (self.slow).is_none_or(|(key, _)| key != reader.key.table_hash()) {
+            return self.readers.push(reader);
+        }
+        if self.held.0.is_empty() {
+            self.held.1 = now;
+        }
+        self.held.0.push(reader);
+    }
+
+    /// Says whether some readers may leave. A lease counts only as its read comes, so those that may use one `must`.
+    fn release(&mut self, now: Time, must: bool) -> bool {
+        let must = must || self.under_way == 0;
+        if must || (self.slow).is_none_or(|(_, gap)| now - self.held.1 >= gap) {
+            self.readers.append(&mut self.held.0);
+        }
+        let gap = GAP_PER_BALLOT * (self.under_way + 1).saturating_sub(FREE_BALLOTS);
+        !self.readers.is_empty() && (must || now - self.last_left >= gap.min(LONGEST_GAP))
+    }
+
+    fn note_trip(&mut self, key: u64, took: Duration) {
+        if took > SLOW_TRIP {
+            self.slow = Some((key, (took - SLOW_TRIP).min(LONGEST_GATHERING)));
+        } else {
+            self.slow.take_if(|(slow, _)| *slow == key);
+        }
+    }
+}
+
+/// A ballot that has yet to leave.
+pub(super) struct Draft {
+    line: u32,
+    manner: Manner,
+    /// This node's, and whether it has its own copies.
+    seat: (Seat, bool),
+    subjects: Vec<Subject>,
+    particulars: Option<Box<Particulars>>,
+    parties: Vec<Party>,
+    room: usize,
+}
+
+impl Ballots {
+    pub fn join(&mut self, asker: Asker, read: Read) {
+        self.arriving.push(Reader::of(asker, read, None));
+    }
+
+    /// For a read that takes any copy. The receipts that are `sought` come in [`Found::attempts`](crate::Found::attempts).
+    pub fn join_seeking(&mut self, asker: Asker, read: Read, sought: Option<IdempotencyId>) {
+        self.arriving.push(Reader::of(asker, read, sought));
+    }
+
+    /// Has these begin again, each as `change` leaves it.
+    pub fn rejoin(&mut self, party: Party, change: impl Fn(&mut Reader)) {
+        for mut reader in party {
+            change(&mut reader);
+            self.arriving.push(reader);
+        }
+    }
+
+    pub fn go_on(&mut self, id: Id, readers: Box<Readers>) {
+        self.readers += readers.len();
+        self.under_way += 1;
+        self.going_on.push((id, readers));
+    }
+
+    /// A request with so many has ended.
+    pub fn count_out(&mut self, readers: usize) {
+        (self.readers, self.under_way) = (self.readers - readers, self.under_way - 1);
+    }
+
+    pub fn readers(&self) -> usize {
+        self.arriving.len() + self.readers
+    }
+
+    /// Those that may leave now. Each must become a [`Balloting`].
+    pub fn take_drafts(&mut self, local: &mut Local) -> Vec<Draft> {
+        let mut drafts = Vec::new();
+        if self.arriving.is_empty() && self.waiting.is_empty() || !local.peers.has_heard_all() {
+            return drafts;
+        }
+        self.readers += self.arriving.len();
+        for reader in self.arriving.drain(..) {
+            let ring = local.view.ring();
+            let owners = ring
+                .owners_of(ring.owner_set(local.partition_of(&reader.key)))
+                .digest();
+            let line = self.lines.entry(owners).or_default();
+            self.waiting.extend(line.is_empty().then_some(owners));
+            line.add(local.now, reader);
+        }
+        let mut waiting = take(&mut self.waiting);
+        waiting.retain(|&owners| {
+            let line = self.lines.get_mut(&owners).expect("it has readers");
+            let may_leave = line.release(local.now, local.settings.reads == Reads::Local);
+            let are_some_left = !may_leave || !line.held.0.is_empty();
+            if may_leave {
+                let (mut readers, first) = (take(&mut line.readers), drafts.len());
+                let mut left = readers.len();
+                for reader in readers.drain(..) {
+                    self.place(local, (&mut drafts, first), owners, (reader, left));
+                    left -= 1;
+                }
+                self.places.clear();
+                let line = self.lines.get_mut(&owners).expect("it had readers");
+                (line.readers, line.last_left) = (readers, local.now);
+                line.under_way += (drafts.len() - first) as u32;
+                self.tidy(owners);
+            }
+            are_some_left
+        });
+        (self.waiting, self.under_way) = (waiting, self.under_way + drafts.len());
+        drafts
+    }
+
+    /// Puts a reader in one of the drafts from `first` on, or in a new one. So many are `left` to place.
+    fn place(
+        &mut self,
+        local: &mut Local,
+        (drafts, first): (&mut Vec<Draft>, usize),
+        line: u32,
+        (reader, left): (Reader, usize),
+    ) {
+        let hash = reader.key.table_hash();
+        if let Some(&(draft, place)) = self.places.get(&hash)
+            && let draft = &mut drafts[draft]
+            && draft.parties[place][0].can_share_with(&reader)
+        {
+            let subject = &mut draft.subjects[place];
+            subject.max_bytes = subject.max_bytes.max(reader.max_bytes);
+            return draft.parties[place].push(reader);
+        }
+        let (turn, mut particulars) = (&mut local.turn(), reader.particulars());
+        let subject = Subject::new(
+            turn,
+            &reader.key,
+            reader.max_bytes,
+            particulars.as_deref_mut(),
+        );
+        if let Some(Setback::TooLarge(bytes)) = subject.setback {
+            self.readers -= 1;
+            return reader.turn_back(local, bytes);
+        }
+        let seat = (turn.seat(subject.partition), subject.has_own_copy());
+        let is_apart = particulars.is_some()
+            || reader.apart() != Apart::No
+            || turn.settings.level < Level::V13;
+        let weight = (subject.weight().max(usize::from(is_apart) * Ballot::ROOM)).min(Ballot::ROOM);
+        let suits = |it: &Draft| it.room >= weight && it.seat == seat && it.manner == reader.manner;
+        let recent = first.max(drafts.len().saturating_sub(8));
+        let at = (recent..drafts.len()).find(|it| suits(&drafts[*it]));
+        let at = at.unwrap_or_else(|| {
+            let capacity = left.min(Ballot::ROOM / weight);
+            drafts.push(Draft {
+                line,
+                manner: reader.manner,
+                seat,
+                subjects: Vec::with_capacity(capacity),
+                particulars,
+                parties: Vec::with_capacity(capacity),
+                room: Ballot::ROOM,
+            });
+            drafts.len() - 1
+        });
+        let draft = &mut drafts[at];
+        self.places.insert(hash, (at, draft.parties.len()));
+        draft.room -= weight;
+        draft.subjects.push(subject);
+        draft.parties.push(smallvec![reader]);
+    }
+
+    fn tidy(&mut self, owners: u32) {
+        let line = &self.lines[&owners];
+        if line.under_way == 0 && line.is_empty() {
+            self.lines.remove(&owners);
+        }
+    }
+}
+
+/// A ballot that is under way, with the readers of each key.
+pub(super) struct Balloting {
+    pub ballot: Ballot,
+    parties: Vec<Party>,
+    line: u32,
+    watch: Watch,
+}
+
+impl Balloting {
+    pub fn new(local: &mut Local, id: Id, draft: Draft) -> Self {
+        let owners = local.view.ring().owners(draft.subjects[0].partition);
+        let clearance =
+            (draft.manner.evidence == Evidence::Sweep).then(|| local.clearance(&owners));
+        let (poll, keys) = ((draft.manner, owners), (draft.subjects, draft.particulars));
+        let mut ballot = Ballot::new(&mut local.turn(), id, poll, keys, clearance);
+        (ballot.canvass.poll).stand_for(draft.parties.iter().map(|it| it.len()).sum());
+        Self {
+            ballot,
+            parties: draft.parties,
+            line: draft.line,
+            watch: Watch::new(local),
+        }
+    }
+
+    pub fn advance(&mut self, local: &mut Local, desk: &mut Desk) -> Progress {
+        let (canvass, subjects) = (&self.ballot.canvass, self.ballot.subjects());
+        let partitions = subjects.iter().map(|it| it.partition);
+        let mut is_outdated = self.watch.is_outdated(local, canvass, partitions);
+        let mut lack = Some(Lack::Nothing);
+        if let [party] = &self.parties[..] {
+            if let Some(Setback::TooLarge(bytes)) = subjects[0].setback {
+                let readers = self.end(local, desk).into_iter().flatten();
+                readers.for_each(|it| it.turn_back(local, bytes));
+                return Progress::Done;
+            }
+            match hindrance_of(local, &party[0], canvass.began, &mut desk.wake) {
+                Some(Progress::UnderWay) if !is_outdated => return Progress::UnderWay,
+                Some(_) => is_outdated = true,
+                None if !is_outdated => lack = self.lack(local),
+                None => {}
+            }
+        }
+        let verdict = match lack.filter(|_| !is_outdated) {
+            Some(lack) => {
+                let canvass = &self.ballot.canvass;
+                let support = support(local, &canvass.poll.owners, canvass.began);
+                (self.ballot).advance(&mut local.turn(), (support, lack), &mut desk.wake)
+            }
+            None => {
+                let parties = self.end(local, desk).into_iter();
+                parties.for_each(|it| desk.reads.rejoin(it, |_| {}));
+                return Progress::Done;
+            }
+        };
+        if verdict == Verdict::Wait {
+            return Progress::UnderWay;
+        }
+        if verdict == Verdict::Answer {
+            self.note_delay(local);
+        }
+        self.conclude(local, desk, verdict);
+        Progress::Done
+    }
+
+    /// What the copies of its only key lack so far. `None` if the read is to begin again, since a cause is now [excused](causes).
+    /// Readers that share a ballot wait for no token, since one that cannot be met would degrade it for all.
+    fn lack(&mut self, local: &mut Local) -> Option<Lack> {
+        let (party, canvass) = (&mut self.parties[0], &self.ballot.canvass);
+        let after = party[0].after().filter(|_| party.len() == 1);
+        if after.is_none() && party[0].apart() == Apart::No {
+            return Some(Lack::Nothing);
+        }
+        let reading = (self.ballot).reading(&mut local.turn(), Id(0), 0, party[0].read());
+        let merged = reading.as_ref().and_then(|it| it.merged());
+        let has_tokens = after.is_none_or(|after| merged.is_some_and(|it| it.covers(after)));
+        let cause = match merged.and_then(|it| party[0].lacked_cause(it)) {
+            None => None,
+            Some(since) => {
+                let cause = causes::judge(local, &canvass.poll.owners, canvass.began, since);
+                if cause.is_none() {
+                    party.iter_mut().for_each(|it| it.excuse(since));
+                }
+                Some(cause?)
+            }
+        };
+        Some(match cause {
+            None if has_tokens => Lack::Nothing,
+            Some(Cause::OutOfReach) if has_tokens => Lack::DistantCause,
+            _ => Lack::Token,
+        })
+    }
+
+    /// Answers the readers of each key, or has them go on.
+    fn conclude(&mut self, local: &mut Local, desk: &mut Desk, verdict: Verdict) {
+        let parties = self.end(local, desk);
+        let (ballot, is_lone) = (&self.ballot, parties.len() == 1);
+        let terms = ballot.terms(&local.turn(), verdict);
+        let footing = ballot.canvass.footing(&local.turn());
+        for (place, party) in parties.into_iter().enumerate() {
+            let (first, began) = (&party[0], ballot.canvass.began);
+            let has_polled_for_it = is_lone && first.apart() != Apart::No;
+            let has_polled_for_tokens = is_lone && party.len() == 1;
+            match (ballot.subjects()[place].setback, verdict) {
+                (Some(Setback::TooLarge(bytes)), _) => {
+                    party.into_iter().for_each(|it| it.turn_back(local, bytes));
+                    continue;
+                }
+                (_, Verdict::Refused(refusal)) => {
+                    desk.answer(local, party, Err(refusal), true);
+                    continue;
+                }
+                (None, _)
+                    if verdict != Verdict::Split
+                        && (is_lone
+                            || hindrance_of(local, first, began, &mut desk.wake).is_none()) => {}
+                _ => {
+                    desk.reads.rejoin(party, Reader::set_key_apart);
+                    continue;
+                }
+            }
+            let lacks_a_cause = |row| !has_polled_for_it && first.lacked_cause(row).is_some();
+            let only_shows = party.iter().all(|it| it.wants.only_shows);
+            let plain = (terms.as_ref().filter(|_| first.wants.is_plain()))
+                .and_then(|it| ballot.plain(&mut local.turn(), it, place, only_shows));
+            if let Some((found, copies)) = plain {
+                match lacks_a_cause(&found.decoded) {
+                    true => desk.reads.rejoin(party, Reader::set_key_apart),
+                    false => {
+                        let expiry = (footing, &copies[..]);
+                        desk.show(local, party, found, expiry, has_polled_for_tokens)
+                    }
+                }
+                continue;
+            }
+            let (id, read) = (local.new_id(), Reader::read_of(&party));
+            match ballot.reading(&mut local.turn(), id, place, read) {
+                Some(reading) if reading.merged().is_some_and(lacks_a_cause) => {
+                    desk.reads.rejoin(party, Reader::set_key_apart)
+                }
+                Some(mut reading) => {
+                    reading.settle_for(verdict);
+                    let readers = Readers::new(local, party, reading, has_polled_for_tokens);
+                    desk.reads.go_on(id, readers);
+                }
+                // No sound replica sends such a page.
+                None => desk.answer(local, party, Err(Refusal::Unavailable), true),
+            }
+        }
+    }
+
+    /// Tells the pacer how much longer the ballot took than the farthest of its sources explains. A detour is no sign of load,
+    /// and a slower pace would prolong it.
+    fn note_delay(&self, local: &mut Local) {
+        let sources = self.ballot.direct_sources(local.me);
+        let distances = sources.map(|it| local.detector.distance(local.view.dc_of(it)));
+        if let Some(least) = distances.max() {
+            let took = local.now - self.ballot.canvass.began;
+            local.pacer.observe(took.saturating_sub(least));
+        }
+    }
+
+    fn end(&mut self, local: &mut Local, desk: &mut Desk) -> Vec<Party> {
+        let (reads, canvass) = (&mut desk.reads, &self.ballot.canvass);
+        canvass.poll.end(&mut local.peers);
+        reads.count_out(self.parties.iter().map(|it| it.len()).sum());
+        let line = reads.lines.get_mut(&self.line).expect("it has a ballot");
+        line.under_way -= 1;
+        if let [party] = &self.parties[..] {
+            line.note_trip(party[0].key.table_hash(), local.now - canvass.began);
+        }
+        reads.tidy(self.line);
+        take(&mut self.parties)
+    }
+
+    /// Ends the ballot if it has stalled, and all its readers have gone. A size check has a deadline of its own.
+    pub fn abandon(&mut self, local: &mut Local, desk: &mut Desk, unwanted: Unwanted) -> Progress {
+        let has_gone = |party: &Party| party.iter().all(|it| unwanted.includes(it.ticket()));
+        if local.now - self.ballot.canvass.began < ANSWER_WITHIN
+            || !self.parties.iter().all(has_gone)
+        {
+            return Progress::UnderWay;
+        }
+        let readers = self.end(local, desk).into_iter().flatten();
+        (readers.filter_map(|it| it.ticket())).for_each(|ticket| local.abandon(ticket));
+        Progress::Done
+    }
+}
