@@ -106,6 +106,8 @@ counters! {
     reads_shared,
     /// Reads that were degraded or refused because they could not do that
     reads_not_shared,
+    /// Rows that went ahead of a read in a rejoin, to spare it a second round
+    rows_pushed,
     /// Read repairs left to Merkle repair because too many were waiting
     read_repairs_skipped,
     /// Offers of dots made to other nodes

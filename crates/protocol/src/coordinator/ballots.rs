@@ -14,7 +14,7 @@ use crate::idempotency::IdempotencyId;
 use crate::local::Local;
 use crate::message::Id;
 use crate::serve::quorum::Verdict;
-use crate::serve::{Ballot, Cause, Lack, Manner, Particulars, Seat, Setback, Subject};
+use crate::serve::{Ballot, Cause, Lack, Manner, Particulars, Pushed, Seat, Setback, Subject};
 use crate::time::millis;
 use crate::timing::write::{ANSWER_WITHIN, LONGEST_GATHERING};
 use crate::{Evidence, Level, Map, Read, Reads, Refusal, Time};
@@ -38,6 +38,7 @@ pub(super) struct Ballots {
     waiting: Vec<u32>,
     /// By the hashes of their keys, where the readers of one departure are: in which ballot, and at which place.
     places: Map<u64, (usize, usize)>,
+    pushed: Pushed,
     /// How many are in lines or ballots, or have gone on.
     readers: usize,
     /// How many requests under way have some of those.
@@ -249,13 +250,16 @@ pub(super) struct Balloting {
 }
 
 impl Balloting {
-    pub fn new(local: &mut Local, id: Id, draft: Draft) -> Self {
+    pub fn new(local: &mut Local, reads: &mut Ballots, id: Id, draft: Draft) -> Self {
         let owners = local.view.ring().owners(draft.subjects[0].partition);
         let clearance =
             (draft.manner.evidence == Evidence::Sweep).then(|| local.clearance(&owners));
         let (poll, keys) = ((draft.manner, owners), (draft.subjects, draft.particulars));
         let mut ballot = Ballot::new(&mut local.turn(), id, poll, keys, clearance);
         (ballot.canvass.poll).stand_for(draft.parties.iter().map(|it| it.len()).sum());
+        let needs_context = |it: &usize| !draft.parties[*it].iter().all(|it| it.wants.only_shows);
+        let places = (0..draft.parties.len()).filter(needs_context);
+        ballot.push(&mut local.turn(), &mut reads.pushed, places);
         Self {
             ballot,
             parties: draft.parties,

@@ -250,9 +250,9 @@ impl Coordinator {
         let drafts = self.desk.reads.take_drafts(local);
         let are_any = !drafts.is_empty();
         for draft in drafts {
-            self.begin(local, |local, id| {
-                UnderWay::Ballot(Balloting::new(local, id, draft).into())
-            });
+            let id = local.new_id();
+            let balloting = Balloting::new(local, &mut self.desk.reads, id, draft);
+            self.go_on_with(local, id, UnderWay::Ballot(balloting.into()));
         }
         are_any
     }

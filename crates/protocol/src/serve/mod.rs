@@ -44,8 +44,8 @@ pub(crate) use self::listing::Listing;
 pub(crate) use self::peers::{Duty, Holder, Life, Peers, Standing, Waiter};
 pub(crate) use self::poll::{Outlook, Poll};
 pub(crate) use self::read::{
-    Ballot, Canvass, Cause, Footing, Lack, Manner, Particulars, Reading, Repair, Setback, Subject,
-    of_cart, quorum,
+    Ballot, Canvass, Cause, Footing, Lack, Manner, Particulars, Pushed, Reading, Repair, Setback,
+    Subject, of_cart, quorum,
 };
 use self::replica::Replica;
 pub(crate) use self::replica::Seat;

@@ -8,6 +8,7 @@
 //! A holder may let go of a row between the voters' answers and its own. Every owner has the row by then. So if a holder
 //! has let go of any since it last said what it holds, a voter is asked again, in a new **round**.
 
+use cartwheel_channel::Track;
 use cartwheel_ring::{NodeId, Owners, Partition};
 use smallvec::SmallVec;
 
@@ -53,6 +54,8 @@ pub(crate) struct Poll {
     /// The R that its client has chosen.
     chosen_r: Option<usize>,
     hidden: Hidden,
+    /// Encoded items that go ahead of its first question to each other owner.
+    pub ahead: Vec<Vec<u8>>,
 }
 
 /// A node that the poll has turned to.
@@ -109,6 +112,7 @@ impl Poll {
             puts_off_holders: false,
             chosen_r: None,
             hidden: Hidden::Nothing,
+            ahead: Vec::new(),
         };
         poll.follow_holders(turn);
         poll
@@ -189,6 +193,7 @@ impl Poll {
             owners: self.owners.clone(),
             holders: Vec::new(),
             voices: self.voices.clone(),
+            ahead: Vec::new(),
             ..*self
         }
     }
@@ -510,6 +515,12 @@ impl Poll {
             round: self.round,
         };
         let is_owner = self.owners.contains(&node);
+        if is_owner && node != turn.me && !self.ahead.is_empty() && !self.has_turned_to(node) {
+            let channel = &mut turn.peers.channel;
+            for piece in &self.ahead {
+                channel.send(node, Track::Quick, piece);
+            }
+        }
         let voice = self.voice_mut(node);
         if voice.awaited != Some(life) {
             let is_sent = (turn.peers).request(node, tag, waiter, 0, || {

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::canvass::{Canvass, Lack, Manner};
 use super::quorum::{Support, Verdict};
 use super::receipts::Tips;
-use super::{Reading, page};
+use super::{Pushed, Reading, page};
 use crate::expiry::Clearance;
 use crate::idempotency::{IdempotencyId, Receipt};
 use crate::message::Id;
@@ -202,6 +202,26 @@ impl Ballot {
             particulars,
             run: turn.run,
             answers: SmallVec::new(),
+        }
+    }
+
+    /// Has this node's copies at these places go ahead of its question, if that is likely to spare them a second round.
+    pub fn push(
+        &mut self,
+        turn: &mut Turn,
+        pushed: &mut Pushed,
+        places: impl Iterator<Item = usize>,
+    ) {
+        let poll = &mut self.canvass.poll;
+        let Some(occasion) = pushed.occasion(turn, poll) else {
+            return;
+        };
+        for Subject { key, own, .. } in places.map(|it| &self.subjects[it]) {
+            if let Some(Glimpse { page, row, digest }) = own
+                && row.receipts().is_empty()
+            {
+                (poll.ahead).extend(pushed.pieces(turn, occasion, key, (&page.row, *digest)));
+            }
         }
     }
 

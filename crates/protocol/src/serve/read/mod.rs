@@ -6,6 +6,7 @@
 mod ballot;
 mod canvass;
 mod page;
+mod pushing;
 pub(super) mod question;
 pub(crate) mod quorum;
 pub(super) mod receipts;
@@ -32,6 +33,7 @@ pub(crate) use self::ballot::{Ballot, Particulars, Setback, Subject};
 pub(crate) use self::canvass::{Canvass, Footing, Lack, Manner};
 pub(super) use self::page::answer;
 pub(crate) use self::page::of_cart;
+pub(crate) use self::pushing::Pushed;
 
 /// A node that has answered.
 #[derive(Clone)]

@@ -434,8 +434,16 @@ impl Reading {
         let settled = self.settled_copy(turn, shown).filter(|_| !shares_receipts);
         let has_it_all = |it: &&Shown| {
             let has_the_rest = |own: &Row| it.node != turn.me && it.row.merge(own).covers(merged);
+            // This node takes the rest at once, which then leaves no request with both its halves on one disk.
+            let lacks_one_half = || {
+                matches!(shown, [own, _] if own.node == turn.me && own.votes && it.node != turn.me)
+                    && !lacks_both_halves(&it.row, merged)
+            };
             (!shares_receipts || it.row.receipts() == merged.receipts())
-                && (!is_in_part || it.row.covers(merged) || settled.is_some_and(has_the_rest))
+                && (!is_in_part
+                    || it.row.covers(merged)
+                    || settled.is_some_and(has_the_rest)
+                    || lacks_one_half())
         };
         let holders = SmallVec::<[_; 3]>::from_iter(voters().filter(has_it_all).map(|it| it.node));
         // The copy of a fallback or a newcomer is no sign that a further voter is there.
@@ -716,6 +724,12 @@ impl Round {
             }
         }
     }
+}
+
+/// Whether a copy lacks both the end of some dot, and some dot that has not ended.
+fn lacks_both_halves(copy: &Row, merged: &Row) -> bool {
+    let dead = merged.dead();
+    !dead.without(&copy.dead()).is_empty() && !merged.without(&dead).without(copy).is_empty()
 }
 
 /// The dots that at least `count` of these rows have seen. The rows have only dead dots.
