@@ -38,8 +38,13 @@ impl Sign {
     }
 
     pub fn all_in(self, row: &Row) -> Row {
-        let is_one = |it: &Span| Self::in_lane(it.lane) == Some(self);
-        Row::of_dead(&row.spans().filter(is_one).collect())
+        Row::of_dead(&self.spans_in(row).collect())
+    }
+
+    pub fn spans_in(self, row: &Row) -> impl Iterator<Item = Span> {
+        let first = (row.runs).partition_point(|it| it.span.lane.shadowed().is_none());
+        let spans = row.runs[first..].iter().map(|it| it.span);
+        spans.filter(move |it| Self::in_lane(it.lane) == Some(self))
     }
 
     /// The runs of `signs` that are only on dots that were `seen`, and on none that are `barred`.

@@ -41,10 +41,11 @@ impl Lifetime {
     }
 
     fn has_missed(&self, sign: Sign, row: &Row) -> bool {
-        !self.hidden.covers(&sign.all_in(row))
+        let is_listed = |it: Span| self.hidden.covers(&Row::killing([it]));
+        !sign.spans_in(row).all(is_listed)
     }
 
-    fn is_shaken(&self, row: &Row) -> bool {
+    pub fn is_shaken(&self, row: &Row) -> bool {
         self.footing == Footing::FirstInAnOutage
             || self.was_missed(row)
             || self.has_missed(Sign::Flag, row)

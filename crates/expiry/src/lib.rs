@@ -4,6 +4,7 @@
 //!   like any other write. `writing`: what a client's write adds to them.
 //! - `stamping`: when a line was made, and which cart it joined. `amending`: what a write's replicas correct of that.
 //! - `timeline`, `spell`: which lines the records hide at a given time, and how a read then shows the cart.
+//! - `calm`: the usual cart, which needs no timeline.
 //! - `signs`: what a write records that a deadline may have missed. `footing`: what is then left of that deadline.
 //! - `steps`: what keeps such a deadline in force when its first lines have gone. `sequence`: the same for removals that knew of none.
 //! - `epitaph`: whether a key's last cart expired or was emptied.
@@ -11,6 +12,7 @@
 //! - `old_rows`: the stamps of carts that were stored without any.
 
 mod amending;
+mod calm;
 mod epitaph;
 mod footing;
 #[cfg(test)]
@@ -33,6 +35,7 @@ mod twin_tests;
 mod writing;
 
 pub use amending::{Belief, Correction, Review, doubts, is_of_two_carts, outline, with_followers};
+pub use calm::Calm;
 pub use epitaph::Epitaph;
 pub use old_rows::conversion;
 pub use readings::{Clocks, Evidence};

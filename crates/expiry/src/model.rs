@@ -10,9 +10,9 @@ use fastrand::Rng;
 use super::records::Record;
 use super::stamping::lines;
 use super::tests::context_of;
-use super::timeline::Timeline;
+use super::timeline::{Timeline, falls_due, times_due};
 use super::{
-    Belief, Clocks, Deadline, Moment, Review, Tracing, cleared, complete, delta, doubts,
+    Belief, Calm, Clocks, Deadline, Moment, Review, Tracing, cleared, complete, delta, doubts,
     ends_first, flags, outline, prepare, stamp_at_home, stamped, with_followers, with_signs,
 };
 
@@ -185,6 +185,7 @@ impl World {
 
     fn view(&self, nodes: &[usize]) -> Read {
         let (row, now) = (self.merged(nodes), Timestamp(self.now));
+        check_if_calm(&row, now);
         let timeline = Timeline::at(&row, now);
         let mut moment = timeline.moment(Some(Clocks {
             earliest: now,
@@ -208,6 +209,43 @@ impl World {
         self.log.push(format!("sync {nodes:?}"));
         self.rows[nodes[0]] = self.merged(&nodes);
     }
+}
+
+/// Holds what is said of a calm cart against its timeline. Says whether it is one.
+pub(super) fn check_if_calm(row: &Row, now: Timestamp) -> bool {
+    let Some(calm) = Calm::of(row, now) else {
+        return false;
+    };
+    let timeline = Timeline::at(row, now);
+    let (whole, deferred) = (
+        timeline.moment(None),
+        Moment::of_a_calm_cart(&row.clone().into(), calm),
+    );
+    let plainly = |it: &Moment| {
+        (
+            it.next_end,
+            it.hidden.clone(),
+            it.hidden_bytes,
+            it.assigning(Deadline::Never),
+        )
+    };
+    assert_eq!((&timeline.shown(), timeline.last_end()), (row, None));
+    assert_eq!(plainly(&deferred), plainly(&whole));
+    assert_eq!(
+        stamp_at_home(row, &Row::default(), now, false),
+        timeline.stamp(now, |_| true)
+    );
+    assert_eq!(falls_due(row), times_due(row));
+    true
+}
+
+#[test]
+fn a_cart_is_calm_until_its_deadline_passes() {
+    let mut world = World::default();
+    world.add([0, 1]);
+    world.renew_on(ALL);
+    let is_calm = |now| check_if_calm(&world.merged(ALL), Timestamp(now));
+    assert!(is_calm(1000 * STEP) && !is_calm(1000 * STEP + 1));
 }
 
 struct Read {

@@ -78,6 +78,7 @@ impl Copy {
         if let Some(lapse) = lapse {
             self.write(None, vec![lapse.assigning()]);
         }
+        super::model::check_if_calm(&self.row, now);
         let timeline = Timeline::at(&self.row, now);
         let clocks = Clocks {
             earliest: now,

@@ -105,6 +105,9 @@ pub(super) fn settled(row: &Row) -> Row {
     }
     let deadlines = row.only_fields([DEADLINE].into_iter());
     let drops = drops.merge(&Sign::Drop.on(&deadlines.seen().without(&deadlines.dead())));
-    let flags = Sign::Flag.only_on(&flags, row, &dots_of_lines(row));
-    flags.merge(&Sign::Drop.only_on(&drops, row, &Row::default()))
+    let drops = Sign::Drop.only_on(&drops, row, &Row::default());
+    match flags.is_empty() {
+        true => drops,
+        false => (Sign::Flag.only_on(&flags, row, &dots_of_lines(row))).merge(&drops),
+    }
 }

@@ -9,7 +9,6 @@ use std::time::Duration;
 use cartwheel_causal::{Allocation, Change, Row, Sign, Span, Stamp, Timestamp, makes_a_key};
 use serde::{Deserialize, Serialize};
 
-use super::Deadline;
 use super::readings::SKEW;
 use super::records::{
     DATING, DEADLINE, LAPSE, Lifetime, Record, is_expiry_field, is_involved, later,
@@ -17,6 +16,7 @@ use super::records::{
 use super::signs::settled;
 use super::steps::{Step, listed_traces};
 use super::timeline::{Timeline, union};
+use super::{Calm, Deadline};
 
 /// The birth of the carts that were stored before there were stamps.
 pub(super) const BEFORE_STAMPS: Timestamp = Timestamp(0);
@@ -60,7 +60,13 @@ pub fn stamp_at_home(
 ) -> Stamp {
     let left = (!ends_first.is_empty()).then(|| copy.merge(ends_first));
     let left = left.as_ref().unwrap_or(copy);
-    if is_involved(left) {
+    if let Some(Calm { born, .. }) = Calm::of(left, now) {
+        return Stamp {
+            made: now,
+            born: Some(born),
+            ..Stamp::default()
+        };
+    } else if is_involved(left) {
         return Timeline::at(left, now).stamp(now, |_| true);
     }
     let is_blank = || lines(left).all(|(_, it)| it.born.is_none()) && left.ended().is_empty();

@@ -20,12 +20,12 @@ use cartwheel_causal::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::Deadline;
 use super::records::{DATING, DEADLINE, FIELDS, Lifetime, Record, is_involved, shown_expiries};
 use super::sequence;
 use super::signs::dots_of_lines;
 use super::stamping::lines;
 use super::timeline::{Timeline, common, union};
+use super::{Calm, Deadline};
 
 /// A new step ends the oldest, until it and those that are left are within both limits.
 const MOST_STEPS: usize = 16;
@@ -181,11 +181,14 @@ impl Step {
         if deadlines.is_empty() && !delta.has_line(DEADLINE) {
             return None;
         }
-        let cart = Timeline::at(copy, now);
-        let left = lines_left(&cart.dots_of_lines(), copy, delta);
-        let (past, last_end) = (Past::of(copy), cart.last_end().map(Deadline::At));
+        let cart = Calm::of(copy, now)
+            .is_none()
+            .then(|| Timeline::at(copy, now));
+        let showed = (cart.as_ref()).map_or_else(|| dots_of_lines(copy), Timeline::dots_of_lines);
+        let left = lines_left(&showed, copy, delta);
+        let last_end = cart.and_then(|it| it.last_end()).map(Deadline::At);
         let held = deadlines.iter().filter(|(dots, it)| {
-            it.has_witness(copy, last_end) || past.upholds(*dots, it, last_end)
+            it.has_witness(copy, last_end) || Past::of(copy).upholds(*dots, it, last_end)
         });
         (!left.is_empty()).then(|| Self {
             fields: fields_of(&ended, copy),
@@ -248,7 +251,7 @@ fn fields_of(dots: &Row, copy: &Row) -> Option<Vec<u8>> {
 
 /// The lines that a cart has just after a `delta` has ended any. It `showed` these before.
 fn lines_left(showed: &Row, copy: &Row, delta: &Row) -> Row {
-    let left = showed.without(&copy.bookkeeping()).without(&delta.ended());
+    let left = showed.without(&delta.ended());
     if !delta.dead().shadows().is_empty() {
         return left;
     }
@@ -265,15 +268,14 @@ fn lines_left(showed: &Row, copy: &Row, delta: &Row) -> Row {
         };
         !copy.has_seen_any(*dots) && (is_set() || (left.is_empty() && has_joined()))
     });
-    left.merge(&Row::killing(own.map(|it| it.1)).without(&delta.bookkeeping()))
+    left.merge(&Row::killing(own.map(|it| it.1)))
 }
 
 fn leaves_a_line(copy: &Row, delta: &Row, now: Timestamp) -> bool {
-    if is_involved(copy) {
+    if is_involved(copy) && Calm::of(copy, now).is_none() {
         return !lines_left(&Timeline::at(copy, now).dots_of_lines(), copy, delta).is_empty();
     }
-    let bookkeeping = copy.bookkeeping();
-    lines(copy).any(|(dots, _)| !delta.has_seen_any(dots) && !bookkeeping.has_seen_any(dots))
+    lines(copy).any(|(dots, _)| !delta.has_seen_any(dots))
         || !lines_left(&dots_of_lines(copy), copy, delta).is_empty()
 }
 

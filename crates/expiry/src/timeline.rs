@@ -22,13 +22,13 @@ use cartwheel_causal::{Assignment, Dot, Row, STRING_FIELD, Span, Stamp, Taking, 
 
 use super::records::{
     Addendum, DEADLINE, DESTROYED, Dating, FIELDS, IDLE, Lapse, Lifetime, PAST, PIN, Record,
-    SIGHTING, is_involved,
+    SIGHTING, is_expiry_field, is_involved,
 };
 use super::signs;
 use super::spell::{Spell, State, spells_of};
 use super::stamping::{birth_to_join, latest_birth, lines};
 use super::steps::Step;
-use super::{Clocks, Deadline, Moment};
+use super::{Calm, Clocks, Deadline, Moment};
 
 /// While nothing can be destroyed, a cart may expire again and again. It keeps the records of this many spells, and the
 /// later ones hide what the earlier ones did.
@@ -54,6 +54,13 @@ pub fn falls_due(copy: &Row) -> Vec<Timestamp> {
     if !is_involved(copy) {
         return Vec::from_iter(copy.first_merge_due());
     }
+    if let Some(calm) = Calm::of(copy, Timestamp(0)).filter(|_| copy.first_merge_due().is_none()) {
+        return Vec::from_iter(Some(calm.next_end).filter(|it| it.0 < u64::MAX));
+    }
+    times_due(copy)
+}
+
+pub(super) fn times_due(copy: &Row) -> Vec<Timestamp> {
     let timeline = Timeline::at(copy, Timestamp(0));
     let mut times = Vec::from_iter(timeline.spells.iter().filter_map(Spell::falls_due));
     if timeline.spells.is_empty() && !timeline.spent_records(&Row::default()).is_empty() {
@@ -150,9 +157,9 @@ impl<'a> Timeline<'a> {
 
     /// The live dots of the lines that show, as dead.
     fn in_shown_lines(&self) -> Row {
-        let left = self.left();
-        let records = left.only_fields(FIELDS.into_iter());
-        left.seen().without(&left.ended()).without(&records)
+        let is_a_record = |field| is_expiry_field(field) && FIELDS.contains(&field);
+        let shown = self.left().live_stamps().filter(|it| !is_a_record(it.0));
+        Row::killing(shown.map(|it| it.1)).merge(&self.left().bookkeeping())
     }
 
     /// The dots that came before the end of a spell, and are under it.
@@ -447,8 +454,12 @@ impl<'a> Timeline<'a> {
             ),
             shown: Some(Box::new((self.in_shown_lines(), Vec::from_iter(births)))),
             hidden: self.hidden.clone(),
-            hidden_bytes: common(&self.row, &self.hidden).cart_bytes(),
+            hidden_bytes: match self.hidden.is_empty() {
+                true => 0,
+                false => common(&self.row, &self.hidden).cart_bytes(),
+            },
             with_moves: self.with_moves.cloned().map(Box::new),
+            deferred: None,
         }
     }
 

@@ -1,5 +1,7 @@
 //! What a client's write adds to a cart's [records](super::records).
 
+use std::sync::Arc;
+
 use cartwheel_causal::{
     Allocation, CannotLower, Change, Context, Dot, Lowering, Plan, Row, Sign, Stamp, Timestamp,
 };
@@ -12,8 +14,8 @@ use super::records::{
 use super::signs::settled;
 use super::stamping::{birth_to_join, lines};
 use super::steps::listed_traces;
-use super::timeline::just_after;
-use super::{Clocks, Deadline};
+use super::timeline::{Timeline, just_after};
+use super::{Calm, Clocks, Deadline};
 
 /// When a read was made, and what it knew of the cart's past. A write with that read's context goes by it.
 #[derive(Debug, Clone, Default)]
@@ -52,6 +54,8 @@ pub struct Moment {
     pub hidden_bytes: usize,
     /// The row as it is stored, if the read hid lines that have been moved or checked out.
     pub(super) with_moves: Option<Box<Row>>,
+    /// A [calm](Calm) cart, if all that only a deadline needs has yet to be worked out from it, and whether that is to list traces.
+    pub(super) deferred: Option<(Arc<Row>, bool)>,
 }
 
 impl Moment {
@@ -60,6 +64,31 @@ impl Moment {
             clocks,
             ..Self::default()
         }
+    }
+
+    /// For a read that has asked for no clocks. Hardly any write gives a deadline by such a one.
+    pub fn of_a_calm_cart(row: &Arc<Row>, calm: Calm) -> Self {
+        Self {
+            next_end: Some(calm.next_end),
+            deferred: Some((row.clone(), false)),
+            ..Self::default()
+        }
+    }
+
+    /// `None` unless it is deferred.
+    fn worked_out(&self) -> Option<Self> {
+        let (row, lists_traces) = self.deferred.as_ref()?;
+        let mut whole = Self {
+            agreed_before: self.agreed_before,
+            may_lack_the_cart: self.may_lack_the_cart,
+            misses_an_owner: self.misses_an_owner,
+            spares_unseen_carts: self.spares_unseen_carts,
+            ..Timeline::at(row, Timestamp(0)).moment(self.clocks)
+        };
+        if *lists_traces {
+            whole.list_traces(row);
+        }
+        Some(whole)
     }
 
     /// A flag is settled only if each copy that was read says so. Otherwise later writes may still miss what it stands for.
@@ -76,12 +105,18 @@ impl Moment {
 
     /// Lets steps uphold a deadline. Every write that the `row` which was read lacks must have a trace, if it ends a line.
     pub fn list_traces(&mut self, row: &Row) {
+        if let Some((_, lists_traces)) = &mut self.deferred {
+            return *lists_traces = true;
+        }
         let signs = self.settled.get_or_insert_default();
         **signs = signs.merge(&listed_traces(row));
     }
 
     /// Has a deadline count the lines of a saved write among those that the read showed.
     pub fn include(&mut self, delta: &Row) {
+        if let Some(whole) = self.worked_out() {
+            *self = whole;
+        }
         let (covered, births) = &mut **self.shown.get_or_insert_default();
         *covered =
             covered.merge(&Row::killing(lines(delta).map(|(dots, _)| dots)).without(&self.hidden));
@@ -125,6 +160,9 @@ impl Moment {
     /// The change that gives the cart this deadline, in place of those that the read saw. If the read showed no lines
     /// and the write makes none, it can only lengthen a deadline that is out of sight.
     pub fn assigning(&self, deadline: Deadline) -> Change {
+        if let Some(whole) = self.worked_out() {
+            return whole.assigning(deadline);
+        }
         // With no clocks it may be in time for any deadline that it has not seen pass.
         let now = self.clocks.map_or(Timestamp(0), |clocks| clocks.earliest);
         let after_lapse = self.lapsed.map(just_after);

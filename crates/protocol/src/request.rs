@@ -291,10 +291,11 @@ impl Found {
     }
 
     /// Puts a cart as expiry leaves it in place of the cart as it is stored.
-    pub(crate) fn show(&mut self, row: Row, moment: Moment) {
-        if row != *self.decoded {
+    pub(crate) fn show(&mut self, row: impl Into<Arc<Row>>, moment: Moment) {
+        let row = row.into();
+        if row != self.decoded {
             self.remains = row.key_type().is_none().then(|| self.decoded.clone());
-            (self.row, self.decoded) = (row.encode().into(), Arc::new(row));
+            (self.row, self.decoded) = (row.encode().into(), row);
         }
         self.moment = moment;
     }

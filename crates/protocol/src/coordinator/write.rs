@@ -173,7 +173,7 @@ impl Writing {
                 (
                     Save {
                         claim,
-                        delta: delta.into(),
+                        delta,
                         w: serve::Quorum::new(route.w, route.is_lowered),
                         reported,
                         waited: Duration::ZERO,

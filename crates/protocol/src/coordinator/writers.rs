@@ -21,7 +21,9 @@ use crate::idempotency::lifetime::{self, Earlier};
 use crate::idempotency::{self, KeyedRequest, Receipt, Receipts};
 use crate::local::Local;
 use crate::message::Id;
-use crate::serve::{Checks, Claim, Delta, Findings, Stamped, Standing, Untaken, Wanted};
+use crate::serve::{
+    Checks, Claim, Delta, Findings, SharedDelta, Stamped, Standing, Untaken, Wanted,
+};
 use crate::store::Parcel;
 use crate::{
     Attempts, Carried, DEADLINE, Edit, Found, Laggards, Level, Refusal, Renewed, Reply, Saved,
@@ -734,16 +736,13 @@ pub(super) fn fields_to_report(writers: &[Writer]) -> SmallVec<[Field; 1]> {
 }
 
 /// Merges the deltas of writers who all have their dots.
-pub(super) fn pack(key: &Key, level: Level, writers: &[Writer]) -> Delta {
+pub(super) fn pack(key: &Key, level: Level, writers: &[Writer]) -> SharedDelta {
     let flags = (writers.iter()).filter_map(|it| it.stamping.early_flags.as_deref());
     let causes = writers.iter().filter_map(|it| it.causes.as_deref());
-    let delta = Row::merge_all(
-        &mut writers
-            .iter()
-            .map(Writer::whole_delta)
-            .chain(flags.chain(causes).cloned())
-            .collect::<SmallVec<[_; 1]>>(),
-    );
+    let deadlines = (writers.iter()).filter_map(|it| Some(&it.renewing.as_ref()?.delta));
+    let parts = writers.iter().map(|it| &it.delta).chain(deadlines);
+    let mut delta = Row::default();
+    (parts.chain(flags).chain(causes)).for_each(|it| delta.merge_in(it));
 
     let version = |writer: &Writer| {
         Some((
@@ -764,7 +763,7 @@ pub(super) fn pack(key: &Key, level: Level, writers: &[Writer]) -> Delta {
     let mut issuers = Vec::from_iter(writers.iter().filter_map(|it| it.issuers_dead.as_ref()));
     issuers.dedup_by(|a, b| Arc::ptr_eq(a, b));
     let add_news = |all: Row, dead: &Arc<Row>| all.merge(&dead.without(&delta.dead()));
-    Delta {
+    let packed = Delta {
         issuers_dead: issuers.into_iter().fold(Row::default(), add_news),
         checks: Checks {
             may_follow_a_merge: writers.iter().any(|it| it.may_follow_a_merge),
@@ -777,5 +776,6 @@ pub(super) fn pack(key: &Key, level: Level, writers: &[Writer]) -> Delta {
             values,
             receipts,
         },
-    }
+    };
+    SharedDelta::new(packed, delta)
 }

@@ -1,7 +1,9 @@
 //! What a coordinator does when a read finds a cart that has, or has had, a deadline.
 
+use std::sync::Arc;
+
 use cartwheel_causal::{Change, Moves, Row, Taking, Timestamp};
-use cartwheel_expiry::Epitaph;
+use cartwheel_expiry::{Calm, Epitaph};
 
 use super::records::{DESTROYED, FIELDS, Lapse, Record, shown_expiries};
 use super::timeline::Timeline;
@@ -11,7 +13,7 @@ use super::{Clocks, Evidence, Moment};
 #[derive(Clone, Copy)]
 pub(crate) struct Findings<'a> {
     /// The merge of the copies.
-    pub row: &'a Row,
+    pub row: &'a Arc<Row>,
     /// The copies, if they differ.
     pub copies: &'a [Row],
     pub is_degraded: bool,
@@ -35,7 +37,7 @@ pub(crate) struct Findings<'a> {
 
 /// What the coordinator is to do.
 pub(crate) enum Verdict {
-    Show(Row, Moment),
+    Show(Arc<Row>, Moment),
     /// From a majority of the owners, with their clocks.
     ReadAgain,
     SaveFirst(Ending, Row, Moment),
@@ -84,9 +86,7 @@ pub(crate) fn judge(findings: &Findings) -> Verdict {
         // This is only a suspicion, and a second read checks it.
         None => findings.own_clock.max(agreed_before),
     };
-    let timeline = Timeline::at(row, now);
-    let moment = || {
-        let mut moment = timeline.moment(clocks);
+    let complete = |mut moment: Moment| {
         (moment.agreed_before, moment.may_lack_the_cart) = (agreed_before, findings.is_degraded);
         moment.misses_an_owner = findings.misses_an_owner;
         moment.settle_by(findings.copies);
@@ -95,7 +95,16 @@ pub(crate) fn judge(findings: &Findings) -> Verdict {
         }
         moment
     };
-    let show = || Verdict::Show(timeline.shown(), moment());
+    if let Some(calm) = Calm::of(row, now).filter(|_| findings.evidence != Evidence::Sweep) {
+        let moment = match clocks {
+            None => Moment::of_a_calm_cart(row, calm),
+            Some(_) => Timeline::at(row, now).moment(clocks),
+        };
+        return Verdict::Show(row.clone(), complete(moment));
+    }
+    let timeline = Timeline::at(row, now);
+    let moment = || complete(timeline.moment(clocks));
+    let show = || Verdict::Show(timeline.shown().into(), moment());
     let save = |ending| Verdict::SaveFirst(ending, timeline.shown(), moment());
     if findings.is_degraded {
         return show();

@@ -62,7 +62,7 @@ pub fn ending(owner: &mut Owner, copies: &[Row], now: u64, evidence: Evidence) -
     let (row, timestamp) = (Row::merge_all(&mut copies.to_vec()), Timestamp(now));
     let differ = copies.iter().any(|it| *it != row);
     let Verdict::SaveFirst(ending, ..) = judge(&Findings {
-        row: &row,
+        row: &row.clone().into(),
         copies: if differ { copies } else { &[] },
         is_degraded: false,
         misses_an_owner: false,
