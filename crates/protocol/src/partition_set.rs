@@ -157,6 +157,25 @@ impl<T: Clone + PartialEq> Groups<T> {
         self.join(value, partitions);
     }
 
+    /// Quicker than the same for a set of one. Says whether that is a change.
+    pub fn set(&mut self, partition: Partition, value: Option<T>) -> bool {
+        if self.get(partition) == value.as_ref() {
+            return false;
+        }
+        if let Some(place) = self.0.iter().position(|(_, it)| it.contains(&partition)) {
+            self.0[place].1.remove(&partition);
+            // Partitions mostly move in order, so those that are left are found soonest from the end.
+            if self.0[place].1.0.maximum().is_none() {
+                self.0.remove(place);
+            }
+        }
+        match self.0.iter_mut().find(|(it, _)| Some(it) == value.as_ref()) {
+            Some((_, group)) => group.insert(partition),
+            None => (self.0).extend(value.map(|it| (it, PartitionSet::of(partition)))),
+        }
+        true
+    }
+
     /// Gives what those had that had anything.
     pub fn remove(&mut self, partitions: &PartitionSet) -> Vec<(T, PartitionSet)> {
         let mut removed = Vec::new();
@@ -216,7 +235,15 @@ mod tests {
             let after = Partition(SOME[rng.usize(..SOME.len())]);
             let next = picked.iter().find(|it| **it > after).or(picked.first());
             assert_eq!(set.next_after(Some(after)), next.copied());
-            match rng.u8(..3) {
+            match rng.u8(..4) {
+                3 => {
+                    let value = rng.bool().then_some(value);
+                    let before = match value {
+                        Some(value) => model.insert(after, value),
+                        None => model.remove(&after),
+                    };
+                    assert_eq!(groups.set(after, value), before != value);
+                }
                 0 => {
                     groups.insert(set, value);
                     model.extend(picked.iter().map(|it| (*it, value)));

@@ -42,9 +42,12 @@ impl Cursors {
         }
         *self.dropped_in.get_or_insert_with(partition, || batch) = batch;
         self.last_drop = Some(batch);
-        let dropped = PartitionSet::of(partition);
+
         for (peer, cursors) in &mut self.peers {
-            (self.unstored).extend(cursors.forget(&dropped).then_some(*peer));
+            let has_any = cursors.commits.get(partition).is_some() || !cursors.put_off.is_empty();
+            if has_any && cursors.forget(&PartitionSet::of(partition)) {
+                self.unstored.insert(*peer);
+            }
         }
     }
 }
@@ -138,7 +141,9 @@ impl Store {
 
     /// This node has had each row that `peer` had at `commit`, at some time since the batch `since` was filling.
     pub fn set_cursor(&mut self, peer: NodeId, partition: Partition, commit: Commit, since: u64) {
-        self.set_cursors(peer, PartitionSet::of(partition), commit, since);
+        if self.cursors.has_kept_all(partition, since) {
+            self.change_cursors(peer, |it| it.commits.set(partition, Some(commit)));
+        }
     }
 
     pub fn set_cursors(
