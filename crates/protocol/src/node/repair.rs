@@ -7,6 +7,7 @@ use cartwheel_ring::NodeId;
 use super::Node;
 use crate::health::Health;
 use crate::local::Local;
+use crate::pacing::pacer::time;
 use crate::repair::{Load, Repair, RepairItem, Turn};
 
 impl Node {
@@ -79,7 +80,7 @@ impl Node {
                 self.repair.run_that_has(turn.partitions, node, batches)
             });
         }
-        if self.repair.is_in_a_hurry() {
+        if self.repair.is_in_a_hurry(&local.pacer) {
             self.next_tick = self.next_tick.min(local.real_now);
         }
         for (peer, partitions) in self.repair.take_without_cursor() {
@@ -102,6 +103,7 @@ fn merge(
         rows,
         vacancy,
         hold,
+        is_of_pull,
     }: &mut Load,
 ) {
     _ = local.attempt(hold, |local| {
@@ -111,6 +113,12 @@ fn merge(
         }
         let mut outcome = Ok(());
         rows.retain(|(parcel, row)| {
+            if *is_of_pull {
+                if !local.pacer.has_time() {
+                    return true;
+                }
+                local.pacer.take_time(time::ROW);
+            }
             let kept = local.turn().keep(parcel, row).map(|merged| {
                 for it in merged.set_aside.iter().filter(|it| it.was_stored) {
                     local.store.note_lack(it.edit, source);

@@ -30,6 +30,15 @@ pub(crate) mod cost {
     }
 }
 
+/// What each step of a pull takes of a [slice](Pacer::has_time), in microseconds.
+pub(crate) mod time {
+    pub const SLICE: usize = 500;
+    /// Sending one, merging it or letting go of it.
+    pub const ROW: usize = 8;
+    pub const LOOKUP: usize = 2;
+    pub const SEEK: usize = 16;
+}
+
 /// What a byte earns that is added to a peer's log. That pays for reading it nearly three times.
 const EARNED_PER_BYTE: u64 = 2;
 /// Enough for a few pages. Reading them takes milliseconds.
@@ -50,6 +59,8 @@ pub(crate) struct Pacer {
     /// It may go negative: a load's size is not always known before it comes.
     credit: f64,
     earned: u64,
+    /// How much of the present slice has been used.
+    time_taken: usize,
     arrears: Arrears,
     refilled: Time,
     samples: u32,
@@ -66,6 +77,7 @@ impl Pacer {
             rate: STARTING_RATE,
             credit: 0.0,
             earned: 0,
+            time_taken: 0,
             arrears: Arrears::default(),
             refilled: now,
             samples: 0,
@@ -133,8 +145,18 @@ impl Pacer {
         self.late = self.late.saturating_add(1 + self.samples / 50);
     }
 
-    /// Gives the seconds since the last time.
+    /// Credit comes in bursts, and a peer's requests need none. So pulls also stop after half a millisecond, until the next tick.
+    pub fn has_time(&self) -> bool {
+        self.time_taken < time::SLICE
+    }
+
+    pub fn take_time(&mut self, micros: usize) {
+        self.time_taken += micros;
+    }
+
+    /// Once a tick. Gives the seconds since the last time.
     pub fn refill(&mut self, now: Time) -> f64 {
+        self.time_taken = 0;
         let seconds = (now - std::mem::replace(&mut self.refilled, now)).as_secs_f64();
         self.credit = self
             .arrears

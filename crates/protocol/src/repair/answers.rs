@@ -3,13 +3,14 @@
 use std::ops::ControlFlow;
 
 use cartwheel_causal::{Dot, Dots};
-use cartwheel_ring::{KeyHash, NodeId, Partition};
+use cartwheel_ring::{NodeId, Partition};
 
 use smallvec::SmallVec;
 
 use super::Turn;
-use super::items::{List, News, Pull, Rows, Want};
+use super::items::{Changed, List, News, Pull, Rows, Want};
 use crate::Map;
+use crate::pacing::pacer::time;
 use crate::steps::Steps;
 use crate::store::{
     Commit, Digest, Fork, HashRange, LOAD_BYTES, LargeRows, RowId, Store, StoreUnavailable,
@@ -19,7 +20,8 @@ use crate::store::{
 /// What a key and its digest take on the wire.
 const LISTED_BYTES: usize = 20;
 /// A page ends after so many changes, however few of them were asked for.
-const MAX_CHANGES_READ: usize = 32_768;
+const MAX_CHANGES_READ: usize = 8192;
+const CHANGES_PER_MICROSECOND: usize = 8;
 /// A page of a list ends after so many bytes of rows. Beginning a partition counts as some.
 const MAX_BYTES_SCANNED: usize = 512 << 10;
 const BYTES_PER_SEEK: usize = 4 << 10;
@@ -34,22 +36,30 @@ pub(super) fn news(turn: &mut Turn, puller: NodeId, pull: &Pull) -> Result<News,
     for ((commit, steps), is_known) in pull.cursors.iter().zip(are_known) {
         let named = steps.partitions().take_while(|it| it.0 < partitions);
         let is_good = |it: &Partition| is_known && !store.is_unlogged_after(*it, *commit);
-        let (good, bad): (Vec<_>, Vec<_>) = named.partition(is_good);
-        good.iter().for_each(|it| since[it.index()] = commit.place);
+        let mut bad = Vec::new();
+        for partition in named {
+            match is_good(&partition) {
+                true => since[partition.index()] = commit.place,
+                false => bad.push(partition),
+            }
+        }
         unknown.extend((!is_known || !bad.is_empty()).then(|| (*commit, Steps::to(&bad))));
     }
     note_forks(store, puller, &unknown)?;
     let oldest = since.iter().copied().min().unwrap_or(u64::MAX);
-    let (mut rows, mut entries) = (Map::default(), Vec::new());
+    let (mut rows, mut of_hints) = (Map::<RowId, Digest>::default(), Vec::new());
     let (mut through, mut read) = (store.head(), 0);
     if let Some(head) = through.take_if(|head| oldest < head.place) {
         let most = pull.most_bytes.min(LOAD_BYTES) / LISTED_BYTES;
+        rows.reserve(most.min((head.place - oldest) as usize / LISTED_BYTES));
         store.scan_commits(oldest + 1, |commit, changes| {
             for (row, digest) in changes {
                 read += 1;
                 if (since.get(row.partition.index())).is_some_and(|it| *it < commit.place) {
-                    rows.insert(row, ());
-                    entries.push((row, commit, digest));
+                    rows.insert(row, digest);
+                    if !turn.partitions.of(row.partition).is_owner {
+                        of_hints.push((row, commit));
+                    }
                 }
             }
             through = Some(commit);
@@ -59,15 +69,22 @@ pub(super) fn news(turn: &mut Turn, puller: NodeId, pull: &Pull) -> Result<News,
             }
         })?;
     }
-    entries.sort_unstable();
+    turn.pacer.take_time(read / CHANGES_PER_MICROSECOND);
+    of_hints.sort_unstable();
     let mut changed = Vec::with_capacity(rows.len());
-    for of_row in entries.chunk_by(|a, b| a.0 == b.0) {
-        let (row, _, last) = of_row[of_row.len() - 1];
-        match causes(store, of_row) {
-            Some(causes) => changed.extend(causes.iter().map(|it| (row, *it))),
-            None => changed.push((row, last)),
+    for of_row in of_hints.chunk_by(|a, b| a.0 == b.0) {
+        if let Some(causes) = causes(store, of_row) {
+            rows.remove(&of_row[0].0);
+            changed.extend(causes.iter().map(|it| (of_row[0].0, *it)));
         }
     }
+    changed.extend(rows);
+    changed.sort_by_key(|(row, _)| {
+        (
+            row.partition,
+            row.hash.first_chunk().map(|it| u64::from_be_bytes(*it)),
+        )
+    });
     Ok(News {
         run: turn.run,
         changed: by_partition(&changed),
@@ -96,13 +113,10 @@ fn note_forks(
 }
 
 /// The deltas that make up all these changes to one row, if they are known and few.
-fn causes(
-    store: &Store,
-    changes: &[(RowId, Commit, Digest)],
-) -> Option<SmallVec<[Digest; MAX_CAUSES]>> {
+fn causes(store: &Store, changes: &[(RowId, Commit)]) -> Option<SmallVec<[Digest; MAX_CAUSES]>> {
     changes
         .iter()
-        .try_fold(SmallVec::new(), |mut all, &(row, commit, _)| {
+        .try_fold(SmallVec::new(), |mut all, &(row, commit)| {
             all.extend_from_slice(store.causes(commit, row)?);
             (all.len() <= MAX_CAUSES).then_some(all)
         })
@@ -122,6 +136,7 @@ pub(super) fn list(turn: &mut Turn, list: &List) -> Result<News, StoreUnavailabl
             continue;
         }
         bytes += BYTES_PER_SEEK;
+        turn.pacer.take_time(time::SEEK);
         // It goes on past a cold partition, so that all of those are waited for together.
         outcome = outcome.and(turn.store.scan(
             partition,
@@ -148,7 +163,7 @@ pub(super) fn list(turn: &mut Turn, list: &List) -> Result<News, StoreUnavailabl
     })
 }
 
-fn by_partition(sorted: &[(RowId, Digest)]) -> Vec<(Partition, Vec<(KeyHash, Digest)>)> {
+fn by_partition(sorted: &[(RowId, Digest)]) -> Changed {
     let group = |rows: &[(RowId, Digest)]| {
         let hashes = rows.iter().map(|(row, digest)| (row.hash, *digest));
         (rows[0].0.partition, hashes.collect())
@@ -179,6 +194,7 @@ pub(super) fn rows(turn: &mut Turn, want: &Want) -> Result<Rows, StoreUnavailabl
             break;
         }
     }
+    turn.pacer.take_time(time::ROW * rows.done);
     rows.is_strained = turn.pacer.is_strained();
     outcome.map(|()| rows)
 }
@@ -196,7 +212,7 @@ fn add_row(
         return Ok(0);
     }
     let key = turn.key_of(row);
-    if [theirs, Digest::EMPTY].contains(&turn.store.digest(&key)?) {
+    if [theirs, Digest::EMPTY].contains(&turn.store.digest(row)?) {
         return Ok(0);
     }
     let is_hint = !turn.partitions.of(row.partition).is_owner;

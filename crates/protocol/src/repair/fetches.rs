@@ -10,7 +10,7 @@ use super::Turn;
 use super::items::{RepairItem, Rows, Want};
 use super::line::Line;
 use crate::message::Id;
-use crate::pacing::pacer::cost;
+use crate::pacing::pacer::{cost, time};
 use crate::store::{Digest, HashRange, Hold, LOAD_BYTES, LargeRows, Parcel, RowId, read_all};
 use crate::timing::background::STALLED_AFTER;
 use crate::{Map, Time};
@@ -59,6 +59,8 @@ pub(crate) struct Load {
     /// Where they lie, if this node has few others there.
     pub vacancy: Option<(Partition, HashRange)>,
     pub hold: Hold,
+    /// A walk cuts its own into slices.
+    pub is_of_pull: bool,
 }
 
 impl Default for Load {
@@ -66,6 +68,7 @@ impl Default for Load {
         Self {
             rows: Vec::new(),
             vacancy: None,
+            is_of_pull: false,
             hold: Hold::new(Urgency::Background),
         }
     }
@@ -93,7 +96,10 @@ impl Fetches {
             wanted: VecDeque::new(),
             requests: Vec::new(),
             fitting: None,
-            load: Load::default(),
+            load: Load {
+                is_of_pull: true,
+                ..Load::default()
+            },
             answered: Vec::new(),
             hold: Hold::new(Urgency::Background),
         }
@@ -113,20 +119,21 @@ impl Fetches {
             && self.requests.iter().map(|it| it.set_aside).sum::<i64>() < MAX_SET_ASIDE
             && self.load.rows.is_empty()
             && turn.store.has_room()
+            && turn.pacer.has_time()
             && turn.pacer.has_credit()
         {
             let next = self.wanted.iter().take(count.min(unseen));
-            let Ok(own) = turn.attempt(&mut self.hold, |turn| {
-                read_all(next.map(|it| {
-                    Ok((
-                        turn.digest(it.row)?,
-                        turn.store.receipt_dots(&turn.key_of(it.row))?,
-                    ))
-                }))
-            }) else {
+            let Ok(own) =
+                turn.attempt(&mut self.hold, |turn| {
+                    read_all(next.map(|it| {
+                        Ok((turn.store.digest(it.row)?, turn.store.receipt_dots(it.row)?))
+                    }))
+                })
+            else {
                 return;
             };
             unseen -= own.len();
+            turn.pacer.take_time(time::LOOKUP * own.len());
             let mut asked = Vec::<(Wanted, _, _)>::new();
             for (own, receipts) in own {
                 let wanted = self.wanted.pop_front().expect("it was just read");

@@ -3,6 +3,7 @@
 use cartwheel_causal::{Dot, Dots};
 use cartwheel_ring::{KeyHash, NodeId, Partition};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::walk_items::{Answer, Query};
 use crate::message::Id;
@@ -86,13 +87,16 @@ pub(crate) struct List {
     pub most_bytes: usize,
 }
 
+/// In a small cluster, most partitions have only one row in a page.
+pub(super) type Changed = Vec<(Partition, SmallVec<[(KeyHash, Digest); 2]>)>;
+
 /// A page of the log, or of a list.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct News {
     /// The life of the source's disk.
     pub run: Id,
     /// Each row with the last digest that it had in the page, or a hint with each of its [causes](crate::store::Store::causes).
-    pub changed: Vec<(Partition, Vec<(KeyHash, Digest)>)>,
+    pub changed: Changed,
     /// The cursors that the log does not have. Nothing is listed for those.
     pub unknown: Vec<(Commit, Steps)>,
     /// The page's last commit. For a list, the head of the log.

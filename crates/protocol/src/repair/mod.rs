@@ -94,10 +94,6 @@ impl Turn<'_> {
         self.layout.key_at(row.partition, row.hash)
     }
 
-    fn digest(&mut self, row: RowId) -> Result<Digest, StoreUnavailable> {
-        self.store.digest(&self.key_of(row))
-    }
-
     /// Whether this node pulls the partition. An owner that has not synced with anyone yet is about to fetch the same rows.
     fn keeps(&self, partition: Partition) -> bool {
         let state = self.partitions.of(partition);
@@ -438,8 +434,8 @@ impl Repair {
     }
 
     /// Whether it has stopped only to give clients a turn.
-    pub fn is_in_a_hurry(&self) -> bool {
-        self.is_busy && self.walks.has_slice_ready()
+    pub fn is_in_a_hurry(&self, pacer: &Pacer) -> bool {
+        self.is_busy && (self.walks.has_slice_ready() || !pacer.has_time())
     }
 
     pub fn is_busy(&self) -> bool {
@@ -517,7 +513,11 @@ impl Peer {
 
     fn answer(&mut self, turn: &mut Turn, most_scanned: u64) {
         self.unanswered.retain_mut(|(id, question, hold)| {
-            if matches!(question, Question::Walk(_)) && turn.store.rows_scanned() >= most_scanned {
+            let must_wait = match question {
+                Question::Walk(_) => turn.store.rows_scanned() >= most_scanned,
+                _ => !turn.pacer.has_time(),
+            };
+            if must_wait {
                 return true;
             }
             let answer = turn.attempt(hold, |turn| match question {

@@ -7,13 +7,11 @@ use cartwheel_ring::Partition;
 
 use super::Turn;
 use super::keepers::Keepers;
-use crate::pacing::pacer::cost;
+use crate::pacing::pacer::{cost, time};
 use crate::partition_set::{Groups, PartitionSet};
 use crate::store::{HashRange, Hold, LOAD_BYTES, RowId, StoreUnavailable, read_all};
 
-const CHUNK_ROWS: usize = 256;
-/// A turn ends after this many rows. Beginning a chunk counts as eight.
-const ROWS_PER_TURN: usize = 512;
+const CHUNK_ROWS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Releases {
@@ -35,8 +33,7 @@ impl Releases {
     }
 
     pub fn advance(&mut self, turn: &mut Turn, shared: &Groups<Keepers>) {
-        let mut work = 0;
-        while !self.is_idle() && work < ROWS_PER_TURN && turn.pacer.has_credit() {
+        while !self.is_idle() && turn.pacer.has_time() && turn.pacer.has_credit() {
             let pass = self.pass.get_or_insert_with(|| {
                 let partition = self.queue.next_after(self.last).expect("it is not idle");
                 self.queue.remove(&partition);
@@ -66,7 +63,8 @@ impl Releases {
             }) else {
                 break;
             };
-            work += 8 + (turn.store.rows_scanned() - scanned) as usize;
+            turn.pacer
+                .take_time(time::SEEK + time::ROW * (turn.store.rows_scanned() - scanned) as usize);
             if let Some(next) = next {
                 pass.from = next;
                 continue;

@@ -15,6 +15,7 @@ use super::line::Line;
 use super::{Order, Turn};
 use crate::Time;
 use crate::message::Id;
+use crate::pacing::pacer::time;
 use crate::partition_set::PartitionSet;
 use crate::readiness::Readiness;
 use crate::steps::Steps;
@@ -355,22 +356,27 @@ impl Page {
     }
 }
 
-/// Leaves the rows that are cold.
+/// Leaves the rows that are cold, and those that it has no time for.
 fn compare(
     turn: &mut Turn,
     listed: &mut Vec<Wanted>,
     differing: &mut VecDeque<Wanted>,
 ) -> Result<(), StoreUnavailable> {
+    let mut outcome = Ok(());
     listed.retain(|wanted| {
-        if wanted.has_been_here(turn) {
+        if !turn.pacer.has_time() {
+            return true;
+        } else if wanted.has_been_here(turn) {
             return false;
         }
-        let own = turn.digest(wanted.row);
+        let own = turn.store.digest(wanted.row);
+        turn.pacer.take_time(time::LOOKUP);
         differing.extend(
             own.is_ok_and(|it| Some(it) != wanted.listed)
                 .then_some(*wanted),
         );
+        outcome = outcome.and(own.map(drop));
         own.is_err()
     });
-    listed.is_empty().then_some(()).ok_or(StoreUnavailable)
+    outcome
 }
