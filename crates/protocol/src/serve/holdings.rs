@@ -21,8 +21,8 @@ use super::scope::OwnScope;
 use super::{Audience, Holding, Peers, Standing, State, Turn, Version, Voter};
 use crate::item::Item;
 use crate::message::Id;
+use crate::partition_set::PartitionSet;
 use crate::readiness::Ownership;
-use crate::steps::Steps;
 use crate::store::Digest;
 
 use crate::time::millis;
@@ -78,8 +78,7 @@ pub(crate) struct Holdings {
 struct Episode {
     /// The digest of the owners. Episodes from an earlier run, or of too many, have none.
     owners: Option<u32>,
-    /// Sorted.
-    partitions: Vec<Partition>,
+    partitions: PartitionSet,
     backer: Option<Voter>,
     backing: Backing,
     audience: Audience,
@@ -90,27 +89,14 @@ struct Episode {
 }
 
 impl Episode {
-    fn short_partitions(&self) -> Vec<Partition> {
-        let all = self.partitions.iter().copied();
-        all.filter(|it| self.short.contains_key(it)).collect()
-    }
-
     /// Drops the partitions that have no short writes and now have other owners, once those are half. An episode that began under a
     /// ring of a few founders would otherwise have every read in the cluster ask this node.
     fn narrow(&mut self, ring: &Ring) -> bool {
-        let belongs = |it: &Partition| {
-            self.short.contains_key(it) || self.owners == Some(ring.owners(*it).digest())
-        };
-        let half = self.partitions.len() / 2;
-        let is_due = self
-            .partitions
-            .iter()
-            .copied()
-            .filter(belongs)
-            .nth(half)
-            .is_none();
+        let is_theirs = |it| self.owners == Some(ring.owners_of(ring.owner_set(it)).digest());
+        let belonging = (self.partitions).only(|it| is_theirs(it) || self.short.contains_key(&it));
+        let is_due = belonging.len() <= self.partitions.len() / 2;
         if is_due {
-            self.partitions.retain(belongs);
+            self.partitions = belonging;
         }
         is_due
     }
@@ -189,8 +175,8 @@ impl Holdings {
             let all = turn.settings.layout.all_partitions();
             all.filter(|it| turn.store.row_count(*it) > 0).collect()
         });
-        let earlier = self.all_partitions();
-        if (partitions.iter()).any(|it| earlier.binary_search(it).is_err()) {
+        let partitions = PartitionSet::from_iter(partitions);
+        if !partitions.is_within(&self.all_partitions()) {
             turn.peers.doubt_company();
         }
         self.episodes.clear();
@@ -198,13 +184,13 @@ impl Holdings {
         self.note_on_disk(turn);
     }
 
-    fn hold_all(&mut self, turn: &Turn, partitions: Vec<Partition>) {
+    fn hold_all(&mut self, turn: &Turn, partitions: PartitionSet) {
         let batch = turn.store.latest_batch();
         self.must_hear = Audience::Everybody;
         self.episodes
             .extend((!partitions.is_empty()).then(|| Episode {
                 owners: None,
-                short: partitions.iter().map(|it| (*it, batch)).collect(),
+                short: partitions.iter().map(|it| (it, batch)).collect(),
                 partitions,
                 backer: None,
                 backing: Backing::default(),
@@ -225,20 +211,17 @@ impl Holdings {
             turn.peers.doubt_company();
         }
         let ring = turn.view.ring();
-        let owners = ring.owners(partition).digest();
+        let set = ring.owner_set(partition);
+        let owners = ring.owners_of(set).digest();
         let suits = |it: &Episode| {
-            (it.owners == Some(owners) || it.backer.is_none())
-                && it.partitions.binary_search(&partition).is_ok()
+            (it.owners == Some(owners) || it.backer.is_none()) && it.partitions.contains(&partition)
         };
         let place = self.episodes.iter().position(suits).unwrap_or_else(|| {
             self.version += 1;
             turn.counters.episodes += 1;
-            let all = turn.settings.layout.all_partitions();
             self.episodes.push(Episode {
                 owners: Some(owners),
-                partitions: all
-                    .filter(|it| ring.owners(*it).digest() == owners)
-                    .collect(),
+                partitions: ring.partitions_of(set).collect(),
                 backer,
                 backing: Backing::default(),
                 audience,
@@ -260,7 +243,7 @@ impl Holdings {
             episode.version = self.version;
         }
         if episode.version > self.published.0 {
-            episode.audience = match self.scope.covers(&episode.partitions) {
+            episode.audience = match self.scope.covers(episode.partitions.iter()) {
                 true => episode.audience.max(audience),
                 false => Audience::Everybody,
             };
@@ -275,7 +258,7 @@ impl Holdings {
     /// An owner that holds needs no backer, since reads may as well ask it.
     fn regain_backers(&mut self, turn: &Turn, pulled: Pulled) {
         for episode in self.episodes.iter_mut().filter(|it| it.backer.is_none()) {
-            let Some(&partition) = episode.partitions.first() else {
+            let Some(partition) = episode.partitions.first() else {
                 continue;
             };
             let owners = turn.view.ring().owners(partition);
@@ -410,8 +393,8 @@ impl Holdings {
             let has_failed = !turn.store.is_open() && !self.episodes.is_empty();
             let holding = |it: &Episode| Holding {
                 partitions: match has_failed {
-                    true => Steps::to(&it.short_partitions()),
-                    false => Steps::to(&it.partitions),
+                    true => it.partitions.only(|of| it.short.contains_key(&of)).steps(),
+                    false => it.partitions.steps(),
                 },
                 backer: it.backer,
             };
@@ -530,15 +513,15 @@ impl Holdings {
         }
     }
 
-    fn all_partitions(&self) -> Vec<Partition> {
-        let mut all = Vec::from_iter(self.episodes.iter().flat_map(|it| &it.partitions).copied());
-        all.sort_unstable();
-        all.dedup();
+    fn all_partitions(&self) -> PartitionSet {
+        let mut all = PartitionSet::default();
+        self.episodes.iter().for_each(|it| all |= &it.partitions);
         all
     }
 
     fn note_on_disk(&self, turn: &mut Turn) {
-        turn.store.put_held_partitions(self.all_partitions());
+        turn.store
+            .put_held_partitions(self.all_partitions().iter().collect());
     }
 }
 

@@ -49,14 +49,14 @@ impl OwnScope {
             .follow_owned(partitions.iter().copied().filter(is_owned).collect());
         if partitions.is_empty() {
             self.name = None;
-        } else if !self.covers(&partitions) {
+        } else if !self.covers(partitions.iter().copied()) {
             self.name = Some(Id(turn.entropy.u64(..)));
         }
         std::mem::replace(&mut self.partitions, partitions) != self.partitions
     }
 
-    pub fn covers(&self, partitions: &[Partition]) -> bool {
-        (partitions.iter()).all(|it| self.partitions.binary_search(it).is_ok())
+    pub fn covers(&self, mut partitions: impl Iterator<Item = Partition>) -> bool {
+        partitions.all(|it| self.partitions.binary_search(&it).is_ok())
     }
 
     pub fn declaration(&self) -> Option<Scope> {
