@@ -1,6 +1,8 @@
 //! Says, in words, whether the cluster is safe.
 
-use crate::api::{Datacenter, Health, Level, Node, Overview, Stage, State};
+use cartwheel_protocol::FAR_BEHIND;
+
+use crate::api::{Datacenter, Flow, Health, Level, Load, Node, Overview, Stage, State};
 
 const READ_LIMIT_MS: f64 = 50.0;
 const WRITE_LIMIT_MS: f64 = 100.0;
@@ -128,13 +130,12 @@ pub(crate) fn judge(overview: &Overview) -> Health {
         );
     }
     for (kind, limit) in [("Read", READ_LIMIT_MS), ("Write", WRITE_LIMIT_MS)] {
+        let flow: fn(&Load) -> &Flow = match kind {
+            "Read" => |load| &load.reads,
+            _ => |load| &load.writes,
+        };
         let is_slow = |dc: &&Datacenter| {
-            let flow = if kind == "Read" {
-                &dc.load.reads
-            } else {
-                &dc.load.writes
-            };
-            flow.p99_ms > Some(limit) && flow.per_second >= TELLING_RATE
+            flow(&dc.load).p99_ms > Some(limit) && flow(&dc.load).per_second >= TELLING_RATE
         };
         let slow: Vec<_> = overview
             .datacenters
@@ -142,10 +143,15 @@ pub(crate) fn judge(overview: &Overview) -> Health {
             .filter(is_slow)
             .map(|dc| dc.name.as_str())
             .collect();
-        if !slow.is_empty() {
+        let nodes = (overview.datacenters.iter().filter(is_slow)).flat_map(|dc| &dc.nodes);
+        let figures = nodes.filter_map(|it| Some((flow(&it.load).p99_ms?, &it.name)));
+        if let Some((ms, slowest)) = figures.max_by(|a, b| a.0.total_cmp(&b.0)) {
             note(
                 Level::Impaired,
-                format!("{kind} p99 is over {limit} ms in {}.", slow.join(", ")),
+                format!(
+                    "{kind} p99 is over {limit} ms in {}. It is highest at {slowest}, with {ms:.0} ms.",
+                    slow.join(", ")
+                ),
             );
         }
     }
@@ -213,6 +219,17 @@ pub(crate) fn judge(overview: &Overview) -> Health {
         note(Level::Failing, advice.into());
     }
     for dc in &overview.datacenters {
+        let lags = dc
+            .nodes
+            .iter()
+            .flat_map(|it| &it.vitals)
+            .map(|it| it.behind_seconds);
+        if let Some(lag) = lags.max().filter(|it| *it >= FAR_BEHIND.as_secs()) {
+            note(
+                Level::Settling,
+                format!("Data center {} is up to {lag} s behind.", dc.name),
+            );
+        }
         if let Some(reason) = coming_or_going(dc, overview) {
             note(
                 Level::Settling,

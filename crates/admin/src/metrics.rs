@@ -150,6 +150,7 @@ impl Page {
         for (name, help, value) in [
             ("founded", "1 once the node knows that its member list is the real cluster's", status.founded.into()),
             ("settled", "1 if the node has nothing to catch up on, hand off or move", status.settled.into()),
+            ("behind_seconds", "At most how old the changes are that it is pulling from other nodes, but no more than its uptime", status.behind.as_secs()),
             ("disk_works", "0 while the disk has failed or hangs, and the node confirms no write", status.disk_works.into()),
             ("disk_full", "1 while the disk is short of room, and the node stores no write", status.disk_is_full.into()),
             ("owned_partitions", "Partitions that this node owns", status.owned_partitions as u64),

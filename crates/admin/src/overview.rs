@@ -9,6 +9,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use cartwheel_api::http::Problem;
+use cartwheel_protocol::FAR_BEHIND;
 use cartwheel_ring::{Layout, Member, NodeId, Phase, Ring, Role};
 
 use crate::api::{
@@ -180,7 +181,9 @@ fn state_of_reachable(member: &Member, vitals: &Vitals) -> State {
         _ if member.phase == Phase::Leaving => State::Leaving,
         _ if vitals.settled => State::Settled,
         backlog if backlog.moving_in + backlog.moving_out > 0 => State::Moving,
-        _ if vitals.lacks_rows => State::CatchingUp,
+        _ if vitals.lacks_rows || vitals.behind_seconds >= FAR_BEHIND.as_secs() => {
+            State::CatchingUp
+        }
         Backlog {
             catching_up: 0,
             hints: 1..,

@@ -58,6 +58,7 @@ impl Admin {
             founded: status.founded,
             settled: status.settled,
             lacks_rows: status.lacks_rows,
+            behind_seconds: status.behind.as_secs(),
             holds_for_others: Some(status.holds_for_others)
                 .filter(|_| status.founded && status.disk_works),
             holed_partitions: status.holed_partitions as u64,

@@ -98,7 +98,7 @@ pub use request::{
 pub use settings::{
     DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES, NotedW, Pacing, Reads, Settings, quorums,
 };
-pub use status::{MemberStatus, Status, WrongMember};
+pub use status::{FAR_BEHIND, MemberStatus, Status, WrongMember};
 pub use store::{End, Fate, FeedEntry, FeedExtent, FeedLog};
 pub use store::{
     OldDisk, OldRows, Recovered, Recovery, Shown, StoppedCluster, StoredCarts, StoredCopy,

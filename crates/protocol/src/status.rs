@@ -11,6 +11,9 @@ use crate::local::Local;
 use crate::readiness::Ownership;
 use crate::repair::Repair;
 
+/// A node that keeps up is a second or two behind.
+pub const FAR_BEHIND: Duration = Duration::from_secs(10);
+
 #[derive(Debug, Clone)]
 pub struct Status {
     /// Those that are active or leaving.
@@ -21,6 +24,8 @@ pub struct Status {
     pub settled: bool,
     /// There is such a row, or a member has started or lost its disk and this node has yet to sync from the other owners since.
     pub lacks_rows: bool,
+    /// At most how old the changes are that it is pulling, but no more than its uptime.
+    pub behind: Duration,
     pub disk_works: bool,
     /// The node serves reads and hands rows over, and stores no more.
     pub disk_is_full: bool,
@@ -146,6 +151,7 @@ pub(crate) fn of(
         settled: false,
         lacks_rows: background.lacks_rows(local)
             || repair.lacks_rows(&local.store, &local.partitions, |it| local.is_reachable(it)),
+        behind: repair.behind(local.now, |it| local.is_reachable(it)),
         disk_works: local.store.is_open(),
         disk_is_full: local.store.is_full(),
         members_untold: background.members_untold(),
@@ -229,6 +235,7 @@ pub(crate) fn of(
         - beyond_help;
     let is_behind = background.owes_announcement(local)
         || status.lacks_rows
+        || status.behind >= FAR_BEHIND
         || is_coming_or_going(local)
         || local.partitions.pairs.is_parting()
         || repair.returning().any(|it| local.is_reachable(it));

@@ -78,6 +78,9 @@ pub struct Vitals {
     /// A peer has a row that the node has yet to fetch because it is large, or has failed to, or may have one whose hints were lost with a disk. It is then not settled.
     #[serde(default)]
     pub lacks_rows: bool,
+    /// At most how old the changes are that it is pulling from other nodes, but no more than its uptime.
+    #[serde(default)]
+    pub behind_seconds: u64,
     /// It may hold degraded writes of partitions that it does not own. Null if it cannot tell, or until an upgrade from 0.2 is finished.
     pub holds_for_others: Option<bool>,
     /// Partitions in which it cannot vote, because a saved write may be only in files that some node's salvage could not read.

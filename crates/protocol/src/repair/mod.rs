@@ -25,6 +25,7 @@ mod forerunners;
 mod goal;
 mod items;
 mod keepers;
+mod lag;
 mod line;
 mod puller;
 mod release;
@@ -36,6 +37,7 @@ mod walk_items;
 mod walks;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use cartwheel_channel::Channel;
 use cartwheel_disk::Urgency;
@@ -48,7 +50,7 @@ pub(crate) use self::items::RepairItem;
 use self::items::{List, Pull, Want};
 pub(crate) use self::walk_items::{Answer, Finding, Query, Sought};
 pub(crate) use self::walks::{Errand, Walked};
-use self::{line::Line, puller::Puller, source::Source, walks::Walks};
+use self::{lag::Lags, line::Line, puller::Puller, source::Source, walks::Walks};
 use crate::membership::View;
 use crate::message::Id;
 use crate::pacing::links::on_channel;
@@ -140,6 +142,7 @@ pub(crate) struct Repair {
     basis: Option<(Id, Digest)>,
     source: Source,
     peers: BTreeMap<NodeId, Peer>,
+    lags: Lags,
     claims: Claims,
     walks: Walks,
     /// For the rows of overgrown leaves.
@@ -315,6 +318,7 @@ impl Repair {
         if is_beat {
             self.source.beat(turn);
             self.follow_writes(turn);
+            self.lags.beat(turn, &self.peers);
         }
         for id in self.source.due(turn) {
             let peer = (self.peers.entry(id)).or_insert_with(|| Peer::new(id, turn.now));
@@ -431,6 +435,14 @@ impl Repair {
             .values()
             .filter(|it| it.puller.is_behind())
             .count()
+    }
+
+    /// At most how old the changes are that it is fetching from sources in reach.
+    pub fn behind(&self, now: Time, is_reachable: impl Fn(NodeId) -> bool) -> Duration {
+        let lacks_rows =
+            |(id, peer): &(&NodeId, &Peer)| peer.puller.has_found_rows() && is_reachable(**id);
+        let sources = self.peers.iter().filter(lacks_rows);
+        (sources.map(|(id, _)| self.lags.behind(*id, now)).max()).unwrap_or_default()
     }
 
     /// Whether it has stopped only to give clients a turn.

@@ -29,6 +29,8 @@ pub(super) struct Puller {
     /// The notice waits while there is one.
     pub forerunner: Option<(Box<Forerunner>, Option<Detour>)>,
     pub last_reply: Time,
+    /// When the last round began that brought what a notice named.
+    pub pulled_to: Time,
     orders: VecDeque<Order>,
     /// The last order to end, and the partitions that it brought.
     pub fulfilled: Option<(Id, PartitionSet)>,
@@ -63,6 +65,10 @@ impl Puller {
 
     pub fn is_behind(&self) -> bool {
         self.round.as_ref().is_some_and(Round::is_behind)
+    }
+
+    pub fn has_found_rows(&self) -> bool {
+        self.round.as_ref().is_some_and(|it| it.has_found_rows)
     }
 
     pub fn loads(&mut self) -> impl Iterator<Item = &mut Load> {
@@ -119,6 +125,9 @@ impl Puller {
             if round.is_ordered() {
                 self.fulfilled = Some((round.id, round.pulled));
             } else {
+                if !round.pulled.is_empty() {
+                    self.pulled_to = round.began;
+                }
                 self.without_cursor = std::mem::take(&mut round.without_cursor);
                 self.release = Some((
                     turn.store.awaited_batch(),

@@ -44,6 +44,9 @@ pub(super) struct Round {
     listed: Option<(u32, Option<Commit>)>,
     /// The batch that was filling when it began.
     since: u64,
+    pub began: Time,
+    /// Some page has had one that differs.
+    pub has_found_rows: bool,
     /// The last page was not the end.
     is_behind: bool,
     goal: Option<Goal>,
@@ -118,6 +121,8 @@ impl Round {
             pulled: PartitionSet::default(),
             listed: None,
             since: turn.store.filling_batch(),
+            began: turn.now,
+            has_found_rows: false,
             is_behind: false,
             goal: None,
             stage: Stage::Ready,
@@ -151,6 +156,8 @@ impl Round {
                 false => self.pass_log(turn, line, &page),
             }
         }
+
+        self.has_found_rows |= self.fetches().is_some_and(|it| !it.is_done());
 
         let is_over = self.by_log.is_empty() && self.to_list.is_empty();
         if !matches!(self.stage, Stage::Ready)

@@ -94,3 +94,27 @@ fn a_row_that_changes_after_it_was_fetched_is_fetched_again() {
     cluster.run_for(seconds(10));
     assert!(cluster.row_on_disk(AWAY, &key).has_line(b"pen"));
 }
+
+#[test]
+fn only_the_node_that_lacks_rows_says_that_it_is_behind_and_it_counts_the_outage() {
+    let (mut cluster, mut keys) = (at_a_pace_of(16 << 10), new_carts());
+    let behind = |cluster: &Cluster| {
+        [0, 1, AWAY].map(|it| cluster.node(it).unwrap().status().behind.as_secs())
+    };
+    shop(&mut cluster, 3, seconds(1), &mut keys);
+    cluster.run_for(seconds(60));
+    assert_eq!(behind(&cluster), [0; 3]);
+
+    cluster.isolate(&[AWAY]);
+    shop(&mut cluster, 2, seconds(6), &mut keys);
+    cluster.run_for(seconds(24));
+    cluster.mend_all();
+    cluster.run_for(seconds(8));
+    let lags = behind(&cluster);
+    assert!(matches!(lags, [0, 0, 30..=40]), "{lags:?}");
+    assert!(!cluster.node(AWAY).unwrap().status().settled);
+
+    cluster.run_for(seconds(120));
+    assert_eq!(behind(&cluster), [0; 3]);
+    assert!(cluster.node(AWAY).unwrap().status().settled);
+}
