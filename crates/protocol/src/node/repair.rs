@@ -1,6 +1,7 @@
 //! Between pulls and the rest of the node: what they may touch, and what follows from them.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use cartwheel_ring::NodeId;
 
@@ -34,7 +35,7 @@ impl Node {
     }
 
     /// The members that have left this node without an answer for at least so long.
-    pub fn silent_for(&self, time: std::time::Duration) -> BTreeSet<NodeId> {
+    pub fn silent_for(&self, time: Duration) -> BTreeSet<NodeId> {
         let members = self.members().present().map(|(id, _)| id);
         (members.filter(|it| self.local.detector.silence(*it, self.local.now) >= time)).collect()
     }
@@ -80,8 +81,11 @@ impl Node {
                 self.repair.run_that_has(turn.partitions, node, batches)
             });
         }
-        if self.repair.is_in_a_hurry(&local.pacer) {
+        if self.repair.is_in_a_hurry() {
             self.next_tick = self.next_tick.min(local.real_now);
+        } else if !local.pacer.has_time() {
+            let rest = Duration::from_micros(time::SLICE as u64);
+            self.next_tick = self.next_tick.min(local.real_now + rest);
         }
         for (peer, partitions) in self.repair.take_without_cursor() {
             self.background.sync_for_cursors(local, peer, &partitions);

@@ -133,7 +133,7 @@ impl Fetches {
                 return;
             };
             unseen -= own.len();
-            turn.pacer.take_time(time::LOOKUP * own.len());
+            let before = self.wanted.len();
             let mut asked = Vec::<(Wanted, _, _)>::new();
             for (own, receipts) in own {
                 let wanted = self.wanted.pop_front().expect("it was just read");
@@ -163,6 +163,9 @@ impl Fetches {
                 (asked.iter().rev()).for_each(|(it, ..)| self.wanted.push_front(*it));
                 return;
             }
+            // Rows that must wait are no reason to come back soon.
+            turn.pacer
+                .take_time(time::LOOKUP * (before - self.wanted.len()));
         }
     }
 

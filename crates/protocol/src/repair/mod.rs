@@ -446,8 +446,8 @@ impl Repair {
     }
 
     /// Whether it has stopped only to give clients a turn.
-    pub fn is_in_a_hurry(&self, pacer: &Pacer) -> bool {
-        self.is_busy && (self.walks.has_slice_ready() || !pacer.has_time())
+    pub fn is_in_a_hurry(&self) -> bool {
+        self.is_busy && self.walks.has_slice_ready()
     }
 
     pub fn is_busy(&self) -> bool {
