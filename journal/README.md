@@ -101,6 +101,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Faults that made work](faults-that-made-work.md): why a heal stalled, and what each cure gained.
 - [Rejoins that end](rejoins-that-end.md): a pull has a goal and a holder gets its backer again, but a saturated cluster still falls behind at a heal.
 - [Growing trees](growing-trees.md): leaves divide, walks are on the channel, and an idle share of the link's cap is lent.
+- [Shipping tables](shipping-tables.md): an empty disk is filled with sorted tables, past the log and the write buffer.
 - [Full disks](full-disks.md): a reserve of room keeps a full disk readable, and indexes have a limit.
 - [Markers](markers.md): a background request is resent only when it is proved lost, so a slow link no longer stops catching up.
 

@@ -57,8 +57,7 @@ Loans are measured only in the simulator. A node whose own share would have take
 
 ## What is left
 
-- **Rows still move one by one, through the log.** That costs the puller 6 µs a row. 50 MB a second is 400,000 of these rows, and a busy core has a fifth of its time to give, which is 0.5 µs a row. Decoding a row takes longer than that.
-  So only whole table files, sent with their leaves and ingested unread, can meet the target. They need the index of deadlines and the receipts to travel too, a way to merge the rows that were written meanwhile, and a salvage that knows an ingested table's age.
+- **Rows moved one by one, through the log**, at 6 µs each. [Shipments](shipping-tables.md) now bring most of an empty disk's.
 - **Under load the pace stays near its floor**, which is 4,000 rows fetched or 32,000 scanned a second. It was there on all three nodes when sampled at 2,000 operations a second.
 - **A walk cannot tell which end is ahead**, so an owner with no cursor fetches a lagging peer's older rows.
 - Other threads read and decompress a leaf, but the node's own hashes its rows, up to about 1,000 in a turn.
