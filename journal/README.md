@@ -206,6 +206,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [From the baseline to version 0.1](baseline.md): fewer loop turns and fsyncs gained about 40%, and cheaper decoding gained nothing.
 - [600 nodes](fleet.md): pings and fallback searches multiplied into storms, and mirrored placement cut the packets.
 - [What the fixes cost](cost-of-correctness.md): the fixes after version 0.1 cost 22 to 24% of its speed, with no single cause.
+- [The waits of a read](waits-of-a-read.md): shorter turns, sooner repeats and short time slices, at the price of idle CPU.
+- [Ceilings on costs](ceilings-on-costs.md): a test counts what each kind of request takes.
 - [What an operation costs](cost-of-an-operation.md): a longer turn and huge pages gave most of the gain, and new data structures gave little.
 
 ## Bugs, worst first

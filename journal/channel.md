@@ -73,7 +73,7 @@ What each detail gained. The first three came with other small changes, and the 
 ### Loss
 
 A frame is sent again only when an acknowledgement shows that a later packet came without it. So a megabyte that takes 50 s is sent once, and a link
-that turns 1.5 s long gets nothing twice. On a link that has lately lost a datagram, each is repeated after 6 ms. With three full packets in each millisecond and 14 ms one way:
+that turns 1.5 s long gets nothing twice. On a link that has lately lost a datagram, each is repeated after 6 ms ([now 3](waits-of-a-read.md)). With three full packets in each millisecond and 14 ms one way:
 
 | Loss | Delay p99, ms | Bytes sent for each |
 |--:|--:|--:|

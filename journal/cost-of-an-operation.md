@@ -1,6 +1,6 @@
 # What an operation costs
 
-*2027-01-05. Status: current. It changes the periods that [letting work gather](gathering.md) chose, and the write buffer of [the storage engine](storage-engine.md).*
+*2027-01-05. Status: current, but for [the turn](waits-of-a-read.md). It changes the periods that [letting work gather](gathering.md) chose, and the write buffer of [the storage engine](storage-engine.md).*
 
 **Decision.** A very busy node now takes a turn every 2 ms where it took one every millisecond, and a busy node's heap uses huge pages. The
 write buffer and the row cache were rebuilt to fetch less from memory. With quorum reads these gave 14% more operations per CPU-second, for 4 ms

@@ -1,0 +1,44 @@
+# A read waits less for turns, repeats and the processor
+
+*2027-01-10. Status: current. It takes back the turn of 2 ms that [the cost of an operation](cost-of-an-operation.md) chose.*
+
+**Decision.** A busy node takes a turn every millisecond at any rate. A frame is repeated after 3 ms, also on a busy link that is new or has rested. The node's thread asks the kernel for slices of 0.3 ms.
+
+## The problem
+
+In an outage a read crosses the link of 28 ms, so it has 20 ms to spare. With no fault and nodes 65% busy, the *median* read already took 14 ms more than its round trip.
+It meets a turn three times, and shaped links twice more, since they let packets go only as a turn ends.
+
+## Options
+
+Six one-core nodes ran the holiday workload at 5,000 operations a second each, for 8 s, with no fault. Each row is one run on a very busy machine, where equal runs differ by about 5 ms.
+So only the largest steps are shown, and not proved. The figures are the west's, whose round trip is 20 ms.
+
+| Turn | Repeat | Short slices | Median, ms | p99 | The hottest node's CPU |
+|--:|--:|---|--:|--:|--:|
+| 2 ms | 6 ms | Yes | 31 | 44 | 77% |
+| **1** | 6 | Yes | 28 | 39 | 84% |
+| 0.5 | 6 | Yes | 28 | 42 | 87% |
+| 0.5 | 2 | Yes | 26 | 36 | 90% |
+| 0.5 | 2 | No | 28 | 44 | 87% |
+| 0.5, and answers to peers leave in mid-turn | 2 | Yes | 26 | 36 | 94% |
+
+**The turn.** The main job is judged by its p99, so we spend CPU that is idle anyway. A node that has none to spare never sleeps, and its turns grow by themselves. The price is that CPU for each operation looks higher at a paced load, and that the pacer sees less idle time.
+
+**Short slices** gained 8 ms of p99 there, but mostly against other programs' compilers. What they gain against a node's own compactions, on an idle machine, has not been measured alone.
+
+**Repeats.** On the channel's simulated network, which repeats exactly:
+
+| Loss | Delay p99 with 6 ms | With 3 ms |
+|--:|--:|--:|
+| 0.1% | 18 | 15 |
+| 1% | 21 | 23 |
+
+We did not trace why 1% got worse. We stopped at 3 ms because a sooner repeat can overtake its original, which counts as a loss. A burst of loss that lasts 3 to 6 ms now costs a round trip.
+
+Repeats also used to end 10 s after the last loss. So after a heal or a restart, each link's first loss stalled its track for a round trip. A link with four frames out now goes by its last 20,000 frames, however old, and a new one is on trial for 2,000.
+That costs a clean link 2,000 second copies for each session. A quiet link sends none, so nothing grows with the members.
+
+## Not built
+
+A parity frame for each turn would send about 1.4 times the bytes, where repeats send 2.3. But the channel, the cipher and UDP together were 7% of a node's time, so it would save about 1 µs of an operation's 90.
