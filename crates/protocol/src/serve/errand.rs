@@ -513,7 +513,10 @@ impl Errand {
             self.note_limp(turn);
         }
         let age = self.age(turn.now);
-        if is_delayed(turn, wake, age) {
+        // This node's own shipment prepares for all its writes at once.
+        let is_shipped_here =
+            (self.visits.last()).is_some_and(|it| it.is_save && it.home == turn.me);
+        if is_delayed(turn, wake, age) && !is_shipped_here {
             self.route(turn).prepare(turn, self.w, age);
         }
     }
@@ -600,13 +603,13 @@ impl Errand {
         {
             return None;
         }
-        let route = self.route(turn);
         if let Some(keeper) = self.keeper(turn, bytes, duty) {
             if turn.peers.link(keeper) != Standing::Prompt {
-                route.look_ahead(turn, self.w);
+                self.route(turn).look_ahead(turn, self.w);
             }
             return visit(turn.peers, keeper).is_none().then_some(keeper);
         }
+        let route = self.route(turn);
         let is_held_to_owners = is_save && self.is_held_to_owners(turn);
         let is_owed_time = age >= STAND_INS_PATIENCE
             && !is_held_to_owners

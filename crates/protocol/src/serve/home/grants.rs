@@ -30,7 +30,7 @@ enum Source {
     NeedsARead,
 }
 
-/// The receipts that this node has under each write's idempotency key.
+/// The receipts that this node has under each write's idempotency key. It is empty if none has a key.
 type Records = Vec<Vec<Receipt>>;
 
 /// What this node has of a key.
@@ -54,10 +54,13 @@ impl Known {
     ) -> Result<Self, StoreUnavailable> {
         let partition = turn.partition_of(key);
         let row = turn.store.row(key);
-        let records = read_all(writes.iter().map(|write| match write.request {
-            Some(request) => turn.store.attempts(partition, request.id),
-            None => Ok(Vec::new()),
-        }));
+        let has_keys = writes.iter().any(|it| it.request.is_some());
+        let records = read_all(writes.iter().filter(|_| has_keys).map(
+            |write| match write.request {
+                Some(request) => turn.store.attempts(partition, request.id),
+                None => Ok(Vec::new()),
+            },
+        ));
         Ok(Self {
             row: Some(row?),
             records: records?,
@@ -97,7 +100,12 @@ pub(super) fn grant(
         exactly: LazyCell::new(|| offers.growth(key, &row, now)),
         in_this_group: 0,
     };
-    let stamper = Stamper::new(turn, key, &row);
+    let stamper = Stamper::new(
+        turn,
+        key,
+        &row,
+        group.iter().flat_map(|it| &it.number.writes),
+    );
     let sifted = SmallVec::<[_; 1]>::from_iter(group.iter().map(|it| {
         let mut sources = sources(&it.number.writes, &it.known.records, &row);
         let stamps = stamps(&stamper, &it.number.writes, &mut sources);
@@ -224,11 +232,12 @@ fn hold_back(
 fn sources(writes: &[Wanted], all_recorded: &Records, copy: &Row) -> SmallVec<[Source; 1]> {
     let mut first_in_batch = Map::default();
     let mut sources = SmallVec::new();
-    for (place, (write, recorded)) in writes.iter().zip(all_recorded).enumerate() {
+    for (place, write) in writes.iter().enumerate() {
         let Some(request) = write.request else {
             sources.push(Source::New);
             continue;
         };
+        let recorded = &all_recorded[place];
         let first = *first_in_batch.entry(request.id).or_insert(place);
         let marks = [&writes[first], write].map(|it| mark_of(it.timestamp));
         let is_like_the_first =

@@ -37,6 +37,8 @@ pub(in crate::serve) struct Numbering {
     is_blocked: bool,
     /// The keys of the offers that have been closed in this turn.
     closed: Vec<Key>,
+    /// Those of the deltas that this node is about to merge.
+    shipped: Vec<Key>,
     /// When the node last woke from a pause, and how long that was.
     woke: Option<(Time, Duration)>,
     witnesses: Witnesses,
@@ -91,6 +93,11 @@ impl Numbering {
     /// A write that took a trace has ended.
     pub fn note_traced(&mut self, key: Key) {
         self.closed.push(key);
+    }
+
+    /// Its row is about to show these dots, and is at hand.
+    pub fn note_shipped(&mut self, key: Key) {
+        self.shipped.push(key);
     }
 
     /// The entry needs nothing more for this request.
@@ -223,8 +230,8 @@ impl Numbering {
                 turn.counters.single_use_actors += u64::from(has_dots && witness.is_none());
                 let step = (witness.filter(|it| has_dots && *it != turn.me))
                     .map(|it| *step.get_or_insert_with(|| Step::take(turn.peers, it)));
-                let is_full = self.offers.add(asker, key, numbered, step, turn.now);
-                turn.counters.offers_forgotten += u64::from(is_full);
+                turn.counters.offers_forgotten += self.offers.make_room();
+                self.offers.add(asker, key, numbered, step, turn.now);
                 match step {
                     Some(_) => stepping.push((asker, offer)),
                     None => at_once.push((asker, offer)),
@@ -300,6 +307,7 @@ impl Numbering {
                 }
             }
         }
+        std::mem::swap(&mut self.closed, &mut self.shipped);
     }
 
     pub fn resume(&mut self, turn: &Turn) {

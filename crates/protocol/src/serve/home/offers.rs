@@ -7,9 +7,6 @@
 //! 2. Their write is saved under other dots. A lost past may have saved it under these.
 //! 3. It has no idempotency key. The lost past's copy would be its twin, and twins die together.
 
-use std::collections::BTreeSet;
-use std::collections::hash_map::Entry;
-
 use cartwheel_causal::{Row, Span};
 use cartwheel_channel::Fate;
 use cartwheel_ring::{Key, NodeId};
@@ -20,7 +17,7 @@ use crate::serve::{Outcome, Peers, Tag};
 use crate::timing::serve::OFFER_LIFE;
 use crate::{Map, Time};
 
-/// Beyond this the oldest is forgotten, and its dots stay a gap.
+/// Beyond this the oldest are forgotten, and their dots stay gaps.
 const MAX_OPEN: usize = 1 << 16;
 /// Unused dots wait for no more steps than this, and further ones stay a gap. A witness that is late is sent no other.
 const MAX_AWAITED_STEPS: usize = 16;
@@ -61,14 +58,12 @@ struct Promised {
 #[derive(Default)]
 pub(super) struct Offers {
     open: Map<Asker, Open>,
-    by_age: BTreeSet<(Time, Asker)>,
     promised: Map<Key, Promised>,
     /// The dots that are to be declared dead, by the step that they wait for.
     unused: Vec<(Option<Step>, Map<Key, Spans>)>,
 }
 
 impl Offers {
-    /// Says whether another had to be forgotten.
     pub fn add(
         &mut self,
         asker: Asker,
@@ -76,27 +71,33 @@ impl Offers {
         numbered: Numbered,
         step: Option<Step>,
         now: Time,
-    ) -> bool {
-        self.withdraw(asker);
+    ) {
+        let open = self.open.entry(asker).or_insert_with(|| Open {
+            key: key.clone(),
+            made: now,
+            numberings: SmallVec::new(),
+        });
+        if !open.numberings.is_empty() {
+            withdraw(&mut self.promised, &open.key, asker);
+        }
         if numbered.growth > 0 {
             let promised = self.promised.entry(key.clone()).or_default();
             promised.total += numbered.growth;
             promised.by_asker.push((asker, numbered.growth));
         }
-        let open = self.open.entry(asker).or_insert_with(|| {
-            self.by_age.insert((now, asker));
-            Open {
-                key: key.clone(),
-                made: now,
-                numberings: SmallVec::new(),
-            }
-        });
         open.numberings.push((numbered, step));
-        let oldest = self.by_age.first().filter(|_| self.open.len() > MAX_OPEN);
-        oldest
-            .copied()
-            .and_then(|(_, asker)| self.remove(asker))
-            .is_some()
+    }
+
+    /// Says how many had to be forgotten.
+    pub fn make_room(&mut self) -> u64 {
+        const AT_ONCE: usize = MAX_OPEN / 64;
+        if self.open.len() < MAX_OPEN {
+            return 0;
+        }
+        let mut by_age = Vec::from_iter(self.open.iter().map(|(asker, it)| (it.made, *asker)));
+        let (oldest, ..) = by_age.select_nth_unstable(AT_ONCE);
+        oldest.iter().for_each(|(_, asker)| _ = self.remove(*asker));
+        AT_ONCE as u64
     }
 
     /// Whether the key is hot, with so many further writes.
@@ -111,22 +112,14 @@ impl Offers {
 
     /// The offer will not be taken, so it adds nothing to its cart.
     pub fn withdraw(&mut self, asker: Asker) {
-        if let Some(offer) = self.open.get(&asker)
-            && let Entry::Occupied(mut entry) = self.promised.entry(offer.key.clone())
-            && let Some(place) = entry.get().by_asker.iter().position(|(it, _)| *it == asker)
-        {
-            let promised = entry.get_mut();
-            promised.total -= promised.by_asker.remove(place).1;
-            if promised.by_asker.is_empty() {
-                entry.remove();
-            }
+        if let Some(offer) = self.open.get(&asker) {
+            withdraw(&mut self.promised, &offer.key, asker);
         }
     }
 
     fn remove(&mut self, asker: Asker) -> Option<Open> {
-        self.withdraw(asker);
         let offer = self.open.remove(&asker)?;
-        self.by_age.remove(&(offer.made, asker));
+        withdraw(&mut self.promised, &offer.key, asker);
         Some(offer)
     }
 
@@ -198,5 +191,16 @@ impl Offers {
 
     pub fn len(&self) -> usize {
         self.open.len()
+    }
+}
+
+fn withdraw(all: &mut Map<Key, Promised>, key: &Key, asker: Asker) {
+    if let Some(promised) = all.get_mut(key)
+        && let Some(place) = promised.by_asker.iter().position(|(it, _)| *it == asker)
+    {
+        promised.total -= promised.by_asker.remove(place).1;
+        if promised.by_asker.is_empty() {
+            all.remove(key);
+        }
     }
 }

@@ -79,6 +79,7 @@ impl Saving {
             follows_its_key =
                 (saves.peek()).is_some_and(|(_, it)| it.delta.parcel.key == save.delta.parcel.key);
             let (w, waited) = (save.w, save.waited);
+            numbering.note_shipped(save.delta.parcel.key.clone());
             match Write::new(turn, &mut self.shared.keys, numbering, *save, riders) {
                 Ok(write) => self.stow(turn, &mut open, write, w, waited),
                 Err(riders) => (riders.iter())

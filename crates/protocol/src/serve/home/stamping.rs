@@ -17,7 +17,7 @@ pub(super) struct Stamper<'a> {
     lone_birth: Option<Timestamp>,
     /// The node does not vote, or may be cut off from all who do.
     may_lack_the_cart: bool,
-    /// A read would ask a node that the write will not reach.
+    /// Some write renews a deadline, and a read would ask a node that it will not reach.
     may_miss_a_write: bool,
     are_removals_traced: bool,
     /// That of a write which ends nothing first.
@@ -25,13 +25,18 @@ pub(super) struct Stamper<'a> {
 }
 
 impl<'a> Stamper<'a> {
-    pub fn new(turn: &Turn, key: &Key, copy: &'a Row) -> Self {
+    pub fn new<'w>(
+        turn: &Turn,
+        key: &Key,
+        copy: &'a Row,
+        mut writes: impl Iterator<Item = &'w Wanted>,
+    ) -> Self {
         let partition = turn.partition_of(key);
         let owners = turn.view.ring().owners(partition);
         let mut others = owners.iter().filter(|it| **it != turn.me);
         let is_in_touch =
             owners.len() == 1 || others.any(|it| turn.peers.link(*it) == Standing::Prompt);
-        let holders = turn.peers.holders.of(partition);
+        let renews = writes.any(|it| it.occasion.iter().any(|it| it.lifetime.is_some()));
         let is_lone =
             expiry::has_a_lone_clock(turn.me, turn.agreement, turn.view, turn.peers, turn.now);
         Self {
@@ -40,9 +45,11 @@ impl<'a> Stamper<'a> {
             lone_birth: is_lone.then(|| expiry::lone_birth(turn.run, turn.agreement)),
             may_lack_the_cart: !(is_in_touch && turn.votes_in(partition) && turn.has_disk())
                 || turn.store.is_slow(turn.now),
-            may_miss_a_write: turn.settings.w <= owners.len() / 2
-                || !turn.peers.knows_holders(partition)
-                || (holders.iter()).any(|it| turn.peers.link(it.node) != Standing::Silent),
+            may_miss_a_write: renews
+                && (turn.settings.w <= owners.len() / 2
+                    || !turn.peers.knows_holders(partition)
+                    || (turn.peers.holders.of(partition).iter())
+                        .any(|it| turn.peers.link(it.node) != Standing::Silent)),
             are_removals_traced: turn.settings.are_removals_traced(),
             usual: OnceCell::new(),
         }
