@@ -609,6 +609,13 @@ impl Errand {
             }
             return visit(turn.peers, keeper).is_none().then_some(keeper);
         }
+        // An owner comes first in its own route.
+        if self.visits.is_empty()
+            && turn.view.ring().owners(self.partition).contains(&me)
+            && standing(turn.peers, me) == Standing::Prompt
+        {
+            return Some(me);
+        }
         let route = self.route(turn);
         let is_held_to_owners = is_save && self.is_held_to_owners(turn);
         let is_owed_time = age >= STAND_INS_PATIENCE

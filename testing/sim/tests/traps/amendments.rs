@@ -464,3 +464,24 @@ fn assert_taken_back(cluster: &mut Cluster, reader: Host, key: &Key) {
     cluster.release();
     assert_eq!(cluster.shows(reader, key), "1 pen");
 }
+
+#[test]
+fn a_renewal_that_is_turned_back_leaves_the_rest_of_its_shipment_alone() {
+    let key = cart("k");
+    let (mut cluster, [_, _, c]) = with_a_missed_expiry(&key);
+    let mut others = (0..).map(|it| cart(&format!("other {it}")));
+    let other = (others.find(|it| cluster.owners(it) == cluster.owners(&key))).unwrap();
+    mug_for(seconds(10), &mut cluster, c, &other);
+    cluster.run_for(millis(200));
+    let shared = [key.clone(), other.clone()];
+    cluster.count(move |item| item.is_work() && shared.iter().all(|it| item.carries_rows_of(it)));
+    // The next two are numbered together, behind its step.
+    cluster.begin(c, &other, add("hat", 1));
+    let tickets =
+        [&key, &other].map(|it| cluster.begin_unrecorded(c, renewal(it, None, seconds(20))));
+    cluster.run_for(seconds(1));
+    while let Some((ticket, Reply::Saved(saved))) = cluster.take_unrecorded() {
+        assert_eq!(saved.renewed == Some(Renewed::InTime), ticket == tickets[1]);
+    }
+    assert_eq!(cluster.counters().get("renewals_turned_back"), 1);
+}

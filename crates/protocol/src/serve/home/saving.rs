@@ -141,7 +141,9 @@ impl Saving {
             let mut all = Vec::from_iter(self.shipments.values().map(|it| it.waiter()));
             self.shared.wake.rest(all.len());
             all.sort_unstable();
+            self.shared.probed = Some(Default::default());
             all.into_iter().for_each(|it| self.go_on(turn, it.id));
+            self.shared.probed = None;
         }
         for (entry, tag) in self.shared.finished.drain(..) {
             numbering.close(turn, entry, tag, Outcome::SavedWithOffer);

@@ -3,6 +3,7 @@
 //! They are judged together, as one **lot**, for as long as every node says the same of them all. Where a node or the ring tells
 //! some apart, the lot splits, and each half keeps all that was known. So each write is saved just when it would be alone.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cartwheel_causal::Timestamp;
@@ -78,6 +79,8 @@ pub(super) struct Shared {
     pub unsaved: Map<Id, (Id, u8)>,
     /// Those that have just been saved, for their offers to be closed.
     pub finished: Vec<Asker>,
+    /// While all shipments are being looked at: the troubles for which nodes have been probed. A cut stalls hundreds alike.
+    pub probed: Option<BTreeSet<(u32, usize, u64, bool)>>,
 }
 
 impl Shipment {
@@ -113,7 +116,6 @@ impl Shipment {
     /// Whether one that has yet to leave can take a write too. It must fit a datagram, and no write may be made much older.
     pub fn suits(&self, turn: &Turn, write: &Write, to: (&Owners, Quorum), age: Duration) -> bool {
         let (cargo, lot) = (&self.cargo, &self.lots[0]);
-        let pauses = |age: Duration| age.as_micros() as u64 / PROBE_PAUSE.as_micros() as u64;
         (&lot.copies.owners, lot.copies.asked) == to
             && lot.stage == Stage::first_of(write)
             && pauses(cargo.waited) == pauses(age)
@@ -261,6 +263,11 @@ impl Shipment {
     }
 }
 
+/// Every age that matters is a multiple of the pause.
+fn pauses(age: Duration) -> u64 {
+    age.as_micros() as u64 / PROBE_PAUSE.as_micros() as u64
+}
+
 impl Stage {
     fn first_of(write: &Write) -> Self {
         match write.needs_a_second {
@@ -397,10 +404,18 @@ impl Lot {
 
     fn press(&mut self, turn: &mut Turn, shared: &mut Shared, cargo: &Cargo) {
         let age = cargo.age(turn.now);
-        if !self.copies.can_be_full(turn, Standing::Prompt) {
+        let lacks_owners = !self.copies.can_be_full(turn, Standing::Prompt);
+        let trouble = (
+            self.copies.owners.digest(),
+            self.copies.w,
+            pauses(age),
+            lacks_owners,
+        );
+        let is_new = (shared.probed.as_mut()).is_none_or(|it| it.insert(trouble));
+        if is_new && lacks_owners {
             Route::through(turn, &self.copies.owners).look_ahead(turn, self.copies.w);
         }
-        if is_delayed(turn, &mut shared.wake, age) {
+        if is_delayed(turn, &mut shared.wake, age) && is_new {
             Route::through(turn, &self.copies.owners).prepare(turn, self.copies.w, age);
         }
         // Large deltas wait for each other on a link, and no time is promised for them.
