@@ -22,6 +22,7 @@ use crate::emptied::is_line;
 use crate::labels::{Label, Labels};
 use crate::moves::among;
 use crate::row::{DEAD, Run, State};
+use crate::spans;
 use crate::{Lane, Malformed, Row, TAKINGS_FIELD, Timestamp};
 
 /// A field of this length or more is known by a hash of this length, so that a cart's context does not
@@ -46,7 +47,9 @@ impl Context {
         // Lines that a merge has moved are no longer this cart's clients' to end (`moves.rs`).
         let unmoved = row.hidden_by_moves().map(|moved| row.without(&moved));
         let mut context = Self::of_all(unmoved.as_ref().unwrap_or(row));
-        context.row = context.row.with_burials(row.burials.without_causes());
+        if !row.burials.is_empty() {
+            context.row = context.row.with_burials(row.burials.without_causes());
+        }
         // A checkout's retry needs its record, whatever is cleared meanwhile.
         match row.last_field() >= Some(TAKINGS_FIELD) {
             true => context.without_fields([TAKINGS_FIELD]),
@@ -55,36 +58,39 @@ impl Context {
     }
 
     fn of_all(row: &Row) -> Self {
-        let mut fields = SmallVec::<[_; 16]>::with_capacity(row.labels.len());
-        row.labels
-            .fields(0..row.labels.len())
-            // Dots that were issued twice are in no line. They count as dead, like the older versions that they are.
-            .filter(|(field, _)| *field != COLLIDED)
-            .for_each(|(field, states)| fields.push((short_name(field), states)));
-        // The row's fields are in order, but their hashes are not.
-        if fields
-            .iter()
-            .any(|(name, _)| name.len() == HASHED_FIELD_BYTES)
-        {
-            fields.sort_unstable_by(|(a, _), (b, _)| a.cmp(b));
+        let mut renumbered = SmallVec::<[State; 128]>::from_elem(DEAD, row.labels.len());
+        let renumbered = &mut renumbered[..];
+        let fields = row.labels.fields(0..row.labels.len());
+        // Dots that were issued twice are in no line. They count as dead, like the older versions that they are.
+        let fields = fields.filter(|(field, _)| *field != COLLIDED);
+        let mut names = SmallVec::<[_; 24]>::new();
+        let mut has_hashes = false;
+        for (field, states) in fields {
+            has_hashes |= field.len() >= HASHED_FIELD_BYTES;
+            names.push((short_name(field), states));
         }
-        let mut renumbered = SmallVec::<[State; 32]>::from_elem(DEAD, row.labels.len());
-        for (new_state, (_, states)) in (0..).zip(&fields) {
+        // The row's fields are in order, but their hashes are not.
+        if has_hashes {
+            names.sort_unstable_by(|(a, _), (b, _)| a.cmp(b));
+        }
+        for (new_state, (_, states)) in (0..).zip(&names) {
             renumbered[states.clone()].fill(new_state);
         }
-        let renumber = |run: &Run| Run {
-            state: renumbered.get(run.state as usize).copied().unwrap_or(DEAD),
-            ..*run
+        let mut runs = Vec::with_capacity(row.runs.len());
+        for &Run { span, state } in &row.runs {
+            let state = renumbered.get(state as usize).copied().unwrap_or(DEAD);
+            let is_trace = state == DEAD
+                && (span.lane.holds_traces()
+                    || [Lane::LAST_PLACE, Lane::SEQUENCE_BEGINS].contains(&span.lane));
+            if !is_trace {
+                spans::push(&mut runs, span, state);
+            }
+        }
+        let row = Row {
+            labels: Labels::of_fields(names.iter().map(|(name, _)| &name[..])),
+            runs,
+            ..Row::default()
         };
-        let labels = Labels::of_fields(fields.iter().map(|(name, _)| &name[..]));
-        let is_trace = |run: &Run| {
-            let lane = run.span.lane;
-            run.state == DEAD
-                && (lane.holds_traces()
-                    || [Lane::LAST_PLACE, Lane::SEQUENCE_BEGINS].contains(&lane))
-        };
-        let runs = row.runs.iter().map(renumber).filter(|it| !is_trace(it));
-        let row = Row::joining(labels, runs.collect());
         Self {
             row,
             ..Self::default()
@@ -270,6 +276,7 @@ pub(crate) enum Fate {
 }
 
 /// A field's name if that is short, and otherwise its hash.
+#[inline]
 pub(crate) fn short_name(field: &[u8]) -> Cow<'_, [u8]> {
     match field.len() {
         ..HASHED_FIELD_BYTES => field.into(),

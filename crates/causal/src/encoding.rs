@@ -152,14 +152,11 @@ impl Row {
             has_notes = head & 1 == 1;
         }
         let (aliases, burials) = take_notes(has_notes, &mut bytes)?;
-        let mut in_use = smallvec::SmallVec::<[bool; 64]>::from_elem(false, labels.len());
+        let mut in_use = smallvec::SmallVec::<[bool; 256]>::from_elem(false, labels.len());
         let mut runs: Vec<Run> = Vec::with_capacity(bytes.len() / 2);
+        let (in_use, mut last, mut last_state) = (&mut in_use[..], NOWHERE, None);
         while !bytes.is_empty() {
-            let before = bytes;
-            let (head, last) = (
-                take(&mut bytes)?,
-                runs.last().map_or(NOWHERE, |run| run.span),
-            );
+            let (before, head) = (bytes, take(&mut bytes)?);
             if receipts::form_in(head, labels.len()).is_some() {
                 bytes = before;
                 break;
@@ -170,28 +167,32 @@ impl Row {
                     take_traces(&mut bytes, place as usize, &runs)?
                 }
                 Some(place) => take_shadow(&mut bytes, head, place as usize, &runs)?,
-                None => Some(take_run(&mut bytes, head, last)?)
-                    .filter(|run| {
-                        as_shadow(&runs, *run).is_none() && as_traces(&runs, *run).is_none()
-                    })
-                    .filter(|run| !(runs.is_empty() && is_epitaph(*run)))
-                    .ok_or(Malformed)?,
+                None => {
+                    let run = take_run(&mut bytes, head, last)?;
+                    let has_a_short_form = (run.span.start, run.state) == (0, DEAD)
+                        && (as_shadow(&runs, run).is_some()
+                            || as_traces(&runs, run).is_some()
+                            || (runs.is_empty() && is_epitaph(run)));
+                    if has_a_short_form {
+                        return Err(Malformed);
+                    }
+                    run
+                }
             };
             if run.state != DEAD {
                 *in_use.get_mut(run.state as usize).ok_or(Malformed)? = true;
             }
-            if runs.last().is_some_and(|last| {
-                last.state == run.state && last.span.bound() == run.span.first()
-            }) {
+            if last.bound() == run.span.first() && last_state == Some(run.state) {
                 return Err(Malformed);
             }
+            (last, last_state) = (run.span, Some(run.state));
             runs.push(run);
         }
         let receipts = match bytes.is_empty() {
             true => None,
             false => Some(take_receipts(&mut bytes, labels.len(), &runs)?.into()),
         };
-        let row = Self {
+        let mut row = Self {
             labels,
             runs,
             stamps: Default::default(),
@@ -207,17 +208,14 @@ impl Row {
         {
             return Err(Malformed);
         }
-        let row = match row.labels.has(Kind::Tickets) {
-            true => {
-                let receipts = row.receipts().clone();
-                row.unpacked()?.with_receipts(receipts)
-            }
-            false => row,
-        };
-        match stamps {
-            Some(stamps) => row.with_encoded_stamps(stamps),
-            None => Ok(row),
+        if row.labels.has(Kind::Tickets) {
+            let receipts = row.receipts().clone();
+            row = row.unpacked()?.with_receipts(receipts);
         }
+        if let Some(stamps) = stamps {
+            row.decode_stamps(stamps)?;
+        }
+        Ok(row)
     }
 
     /// No row of an earlier level has traces. The bytes that this saves keep an expired key with those within 40.
@@ -363,42 +361,66 @@ fn advance(bytes: &mut &[u8], from: u64) -> Result<u64, Malformed> {
         .ok_or(Malformed)
 }
 
-#[inline]
-pub(crate) fn put(out: &mut Vec<u8>, mut number: u64) {
-    while number >= 0x80 {
-        out.push(number as u8 | 0x80);
-        number >>= 7;
+/// The bits of eight bytes that say that another byte follows.
+const MORE: u64 = 0x8080_8080_8080_8080;
+
+#[inline(always)]
+pub(crate) fn put(out: &mut Vec<u8>, number: u64) {
+    match number {
+        ..0x80 => out.push(number as u8),
+        0x80..0x4000 => out.extend_from_slice(&[number as u8 | 0x80, (number >> 7) as u8]),
+        _ => put_long(out, number),
     }
-    out.push(number as u8);
+}
+
+/// Times and lanes take six bytes and nine, so eight are made at once.
+fn put_long(out: &mut Vec<u8>, number: u64) {
+    let mut bytes = number & 0xFFF_FFFF | (number >> 28 & 0xFFF_FFFF) << 32;
+    bytes = bytes & 0x3FFF_0000_3FFF | (bytes & 0xFFF_C000_0FFF_C000) << 2;
+    bytes = bytes & 0x7F_007F_007F_007F | (bytes & 0x3F80_3F80_3F80_3F80) << 1;
+    if number >> 56 != 0 {
+        out.extend_from_slice(&(bytes | MORE).to_le_bytes());
+        return put(out, number >> 56);
+    }
+    let (before_last, start) = (number.ilog2() as usize / 7, out.len());
+    out.extend_from_slice(&(bytes | MORE & !(u64::MAX << (8 * before_last))).to_le_bytes());
+    out.truncate(start + before_last + 1);
 }
 
 #[inline(always)]
 pub(crate) fn take(bytes: &mut &[u8]) -> Result<u64, Malformed> {
-    match **bytes {
-        [byte @ ..0x80, ref rest @ ..] => {
-            *bytes = rest;
-            Ok(byte.into())
+    let (number, rest) = match **bytes {
+        [byte @ ..0x80, ref rest @ ..] => (byte.into(), rest),
+        [low, high @ 1..0x80, ref rest @ ..] => {
+            (u64::from(low & 0x7F) | u64::from(high) << 7, rest)
         }
-        _ => take_long(bytes),
-    }
+        _ => {
+            let (number, length) = long_number_in(bytes);
+            (number, bytes.get(length..).ok_or(Malformed)?)
+        }
+    };
+    *bytes = rest;
+    Ok(number)
 }
 
-fn take_long(bytes: &mut &[u8]) -> Result<u64, Malformed> {
-    let mut number = 0;
-    for shift in (0..64).step_by(7) {
-        let byte = *bytes.split_off_first().ok_or(Malformed)?;
-        number |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            let is_padded = byte == 0 && shift > 0;
-            let overflows = shift == 63 && byte > 1;
-            return if is_padded || overflows {
-                Err(Malformed)
-            } else {
-                Ok(number)
-            };
-        }
+/// With its length, which is more than that of `bytes` if they begin with no number, or a padded one.
+fn long_number_in(bytes: &[u8]) -> (u64, usize) {
+    let padded = || (bytes.iter().rev()).fold(0, |word, byte| word << 8 | u64::from(*byte));
+    let word = bytes
+        .first_chunk()
+        .map_or_else(padded, |it| u64::from_le_bytes(*it));
+    let ends = !word & MORE;
+    let mut number = word & (ends ^ ends.wrapping_sub(1)) & !MORE;
+    number = number & 0x7F_007F_007F_007F | (number & 0x7F00_7F00_7F00_7F00) >> 1;
+    number = number & 0x3FFF_0000_3FFF | (number & 0x3FFF_0000_3FFF_0000) >> 2;
+    number = number & 0xFFF_FFFF | number >> 32 << 28;
+    let before_last = ends.trailing_zeros() as usize / 8;
+    match bytes.get(before_last..) {
+        Some([1..=0xFF, ..]) if ends != 0 => (number, before_last + 1),
+        Some([high @ 1..0x80, ..]) => (number | u64::from(*high) << 56, 9),
+        Some([high @ 0x80..=0xFF, 1, ..]) => (number | u64::from(*high) << 56, 10),
+        _ => (0, usize::MAX),
     }
-    Err(Malformed)
 }
 
 impl Serialize for Row {
@@ -410,5 +432,43 @@ impl Serialize for Row {
 impl<'de> Deserialize<'de> for Row {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Self::decode(<&[u8]>::deserialize(deserializer)?).map_err(D::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn put_bytewise(mut number: u64) -> Vec<u8> {
+        let mut out = Vec::new();
+        while number >= 0x80 {
+            out.push(number as u8 | 0x80);
+            number >>= 7;
+        }
+        [out, vec![number as u8]].concat()
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+        #[test]
+        fn a_number_of_any_length_is_leb128(bits: u64, shift in 0..64u32, tail: Vec<u8>) {
+            let (number, mut out) = (bits >> shift, Vec::new());
+            put(&mut out, number);
+            prop_assert_eq!(&out, &put_bytewise(number));
+            prop_assert_eq!(take(&mut &out[..out.len() - 1]), Err(Malformed));
+            let bytes = &mut &[out, tail.clone()].concat()[..];
+            prop_assert_eq!((take(bytes), *bytes), (Ok(number), &tail[..]));
+        }
+
+        #[test]
+        fn a_number_has_only_one_form(bytes in prop::collection::vec(prop_oneof![4 => 0x80..=0xFFu8, 1 => 0..3u8], 0..12)) {
+            let rest = &mut &bytes[..];
+            if let Ok(number) = take(rest) {
+                prop_assert_eq!([&put_bytewise(number), *rest].concat(), bytes);
+            }
+        }
     }
 }

@@ -1,14 +1,8 @@
 //! When each live dot of a cart was made, and when the cart that it joined was born. Expiry goes by nothing else.
 //!
 //! A stamp belongs to its dots. It travels and merges with them, and ends when they do. It is in no context or token.
-//!
-//! ```text
-//! stamps = entry*                          they count off the live dots, in the order of their labels
-//! entry  = [4 name:8] head [dots] [made [born]]   each time is a step: from the last `made`, and from this one
-//! head   = runs << 4 | has-dots << 3 | is-amended << 2 | form
-//! ```
-//!
-//! An entry reaches to the end of so many runs, and so many dots into the next. So a busy line takes a few, however many runs it has.
+
+mod encoding;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -17,28 +11,15 @@ use std::num::NonZeroU64;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::encoding::{put, take};
+use crate::labels::{Label, Labels};
 use crate::row::{Run, Stage, State};
 use crate::spans::{self, Cursor, Edits};
-use crate::{Dot, Malformed, Row, Span, Timestamp};
+use crate::{Dot, Row, Span, Timestamp};
 
 /// A line keeps so many stamps of one birth: its first, its last, and one for all between.
 const MOST_OF_ONE_BIRTH: usize = 3;
 /// And so many in all. Only a line that expires again and again, while nothing can be destroyed, has several births.
 const MOST_IN_A_LINE: usize = 16;
-
-/// In a row's list of runs or of stamps.
-type Places = SmallVec<[u32; 32]>;
-const NOWHERE: u32 = u32::MAX;
-
-const IS_AMENDED: u64 = 4;
-const HAS_DOTS: u64 = 8;
-const UNSTAMPED: u64 = 0;
-const SAME_BIRTH: u64 = 1;
-const UNKNOWN_BIRTH: u64 = 2;
-const OTHER_BIRTH: u64 = 3;
-/// No head is this.
-const BEFORE_A_NAME: u8 = (IS_AMENDED | UNSTAMPED) as u8;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stamp {
@@ -79,17 +60,84 @@ impl Stamp {
     }
 }
 
+/// A stamp as rows keep it: in plain words, which are copied and compared with no branch.
+#[derive(Clone, Copy, Default, Eq)]
+pub(crate) struct Flat {
+    made: u64,
+    /// This and the name are 0 if there is none.
+    born: u64,
+    name: u64,
+    flags: u64,
+}
+
+impl Flat {
+    const HAS_BIRTH: u64 = 1;
+    const IS_AMENDED: u64 = 4;
+}
+
+impl PartialEq for Flat {
+    #[inline(always)]
+    fn eq(&self, other: &Self) -> bool {
+        (self.made ^ other.made)
+            | (self.born ^ other.born)
+            | (self.name ^ other.name)
+            | (self.flags ^ other.flags)
+            == 0
+    }
+}
+
+impl std::hash::Hash for Flat {
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        Stamp::from(self).hash(hasher);
+    }
+}
+
+impl std::fmt::Debug for Flat {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        Stamp::from(self).fmt(f)
+    }
+}
+
+impl From<Stamp> for Flat {
+    #[inline]
+    fn from(stamp: Stamp) -> Self {
+        Self {
+            made: stamp.made.0,
+            born: stamp.born.unwrap_or_default().0,
+            name: stamp.name.map_or(0, NonZeroU64::get),
+            flags: stamp.born.map_or(0, |_| Self::HAS_BIRTH)
+                | if stamp.is_amended {
+                    Self::IS_AMENDED
+                } else {
+                    0
+                },
+        }
+    }
+}
+
+impl From<&Flat> for Stamp {
+    #[inline]
+    fn from(flat: &Flat) -> Self {
+        Self {
+            made: Timestamp(flat.made),
+            born: (flat.flags & Flat::HAS_BIRTH != 0).then_some(Timestamp(flat.born)),
+            is_amended: flat.flags & Flat::IS_AMENDED != 0,
+            name: NonZeroU64::new(flat.name),
+        }
+    }
+}
+
 /// Disjoint spans of live dots, in order. Two that touch have different stamps.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Stamps(Vec<(Span, Stamp)>);
+pub(crate) struct Stamps(Vec<Stamped>);
 
-type Stamped = (Span, Stamp);
+type Stamped = (Span, Flat);
 
 impl spans::Entry for Stamped {
-    type Value = Stamp;
+    type Value = Flat;
 
     #[inline(always)]
-    fn of(span: Span, stamp: Stamp) -> Self {
+    fn of(span: Span, stamp: Flat) -> Self {
         (span, stamp)
     }
 
@@ -99,7 +147,7 @@ impl spans::Entry for Stamped {
     }
 
     #[inline(always)]
-    fn value(&self) -> &Stamp {
+    fn value(&self) -> &Flat {
         &self.1
     }
 }
@@ -136,7 +184,8 @@ impl<'a> StampEdits<'a> {
                 && let Some((span, own)) = self.own.split_off(&mut part)
             {
                 if own != Some(theirs) {
-                    let merged = own.map_or(*theirs, |it| it.merge(*theirs));
+                    let merged =
+                        own.map_or(*theirs, |it| Stamp::from(it).merge(theirs.into()).into());
                     self.edits
                         .extend((own != Some(&merged)).then_some((span, Some(merged))));
                 }
@@ -175,7 +224,7 @@ impl Stamps {
     #[inline(always)]
     fn push(&mut self, span: Span, stamp: Option<Stamp>) {
         if let Some(stamp) = stamp {
-            spans::push(&mut self.0, span, stamp);
+            spans::push(&mut self.0, span, stamp.into());
         }
     }
 }
@@ -189,7 +238,7 @@ impl Row {
             loop {
                 let (label, rest) = run.as_mut()?;
                 if let Some((span, stamp)) = cursor.split_off(rest) {
-                    return Some((label.field, span, stamp.copied()));
+                    return Some((label.field, span, stamp.map(Stamp::from)));
                 }
                 run = runs.next();
             }
@@ -222,6 +271,19 @@ impl Row {
         Self { stamps, ..self }
     }
 
+    /// A row in which these dots, which come in order, are units of one field.
+    pub fn live_in(field: &[u8], dots: impl Iterator<Item = (Span, Stamp)>) -> Self {
+        let mut row = Self::default();
+        for (span, stamp) in dots {
+            spans::push(&mut row.runs, span, 0);
+            row.stamps.push(span, Some(stamp));
+        }
+        if !row.runs.is_empty() {
+            row.labels = Labels::one(Label::units(field));
+        }
+        row
+    }
+
     /// This part of a row, with the stamps that it had in the `whole`.
     #[must_use]
     pub fn stamped_as_in(mut self, whole: &Self) -> Self {
@@ -237,7 +299,7 @@ impl Row {
     pub(crate) fn stamps_moved(&self, mut from: Span, Span { lane, .. }: Span) -> Stamps {
         let (mut cursor, mut moved) = (Cursor(&self.stamps.0), Stamps::default());
         while let Some((span, stamp)) = cursor.split_off(&mut from) {
-            moved.push(Span { lane, ..span }, stamp.copied());
+            moved.push(Span { lane, ..span }, stamp.map(Stamp::from));
         }
         moved
     }
@@ -254,36 +316,6 @@ impl Row {
             }
         }
         edits.edits.is_empty()
-    }
-
-    /// The places of the live runs, in the order of their labels.
-    fn live_by_label(&self) -> Places {
-        let mut starts = Places::from_elem(0, self.labels.len());
-        let starts = &mut starts[..];
-        for run in &self.runs {
-            if let Some(count) = starts.get_mut(run.state as usize) {
-                *count += 1;
-            }
-        }
-        let mut total = 0;
-        for (state, start) in (0..).zip(&mut *starts) {
-            match self.stage(state) {
-                Stage::Live => total += std::mem::replace(start, total),
-                _ => *start = NOWHERE,
-            }
-        }
-        let mut places = Places::from_elem(0, total as usize);
-        let sorted = &mut places[..];
-        for (place, run) in (0..).zip(&self.runs) {
-            if let Some(next) = starts
-                .get_mut(run.state as usize)
-                .filter(|it| **it != NOWHERE)
-            {
-                sorted[*next as usize] = place;
-                *next += 1;
-            }
-        }
-        places
     }
 
     /// This row as a replica stores it, so that a busy line does not grow with each add. The units between its first and its
@@ -321,7 +353,7 @@ impl Row {
         if !self.stamps.are_enough_to_thin() {
             return;
         }
-        let (mut cursor, mut pieces) = (Cursor(&self.stamps.0), SmallVec::<[_; 16]>::new());
+        let (mut cursor, mut pieces) = (Cursor(&self.stamps.0), SmallVec::<[_; 48]>::new());
         for &Run { mut span, state } in self.runs.iter().filter(|it| is_wanted(it.state)) {
             while let Some((dots, stamp)) = cursor.split_off(&mut span) {
                 if let Some(stamp) = stamp {
@@ -335,23 +367,25 @@ impl Row {
             .chunk_by(|a, b| a.0 == b.0)
             .filter(|it| it.len() > MOST_OF_ONE_BIRTH)
         {
-            let mut kinds = SmallVec::<[_; 8]>::new();
-            for (_, _, stamp) in line {
-                if kinds
-                    .last()
-                    .is_none_or(|it: &(&Stamp, Stamp)| it.0 != *stamp)
-                {
-                    kinds.push((*stamp, **stamp));
+            let mut kinds = SmallVec::<[(&Flat, Stamp); 8]>::new();
+            for &(_, _, stamp) in line {
+                // Repeats that this misses go once they are sorted.
+                if !kinds.iter().rev().take(4).any(|it| it.0 == stamp) {
+                    kinds.push((stamp, stamp.into()));
                 }
             }
-            kinds.sort_unstable_by_key(|it| it.0.order());
+            if kinds.len() <= MOST_OF_ONE_BIRTH && kinds.iter().all(|it| it.1.born.is_some()) {
+                continue;
+            }
+            kinds.sort_unstable_by_key(|it| it.1.order());
             kinds.dedup();
             thin(&mut kinds);
-            kinds.retain(|(old, new)| *old != new);
-            kinds.sort_unstable_by_key(|it| it.0.order());
-            for (_, dots, stamp) in line.iter().filter(|_| !kinds.is_empty()) {
-                if let Ok(place) = kinds.binary_search_by_key(&stamp.order(), |it| it.0.order()) {
-                    edits.push((*dots, Some(kinds[place].1)));
+            kinds.retain(|(old, new)| **old != Flat::from(*new));
+            let order = |it: &Flat| (it.made, it.born, it.name, it.flags);
+            kinds.sort_unstable_by_key(|it| order(it.0));
+            for (_, dots, stamp) in line {
+                if let Ok(place) = kinds.binary_search_by_key(&order(stamp), |it| order(it.0)) {
+                    edits.push((*dots, Some(kinds[place].1.into())));
                 }
             }
         }
@@ -359,119 +393,16 @@ impl Row {
         edits.sort_unstable_by_key(|it| it.0.first());
         self.stamps.edit(&edits);
     }
-
-    pub(crate) fn encode_stamps(&self, out: &mut Vec<u8>) {
-        // For each run, the first stamp that is not wholly before it.
-        let (stamps, mut next) = (&self.stamps.0[..], 0);
-        let mut firsts = Places::from_elem(0, self.runs.len());
-        let firsts = &mut firsts[..];
-        for (first, run) in firsts.iter_mut().zip(&self.runs) {
-            while stamps
-                .get(next)
-                .is_some_and(|it| it.0.bound() <= run.span.first())
-            {
-                next += 1;
-            }
-            *first = next as u32;
-        }
-        let mut last = Stamp::default();
-        // The entry that has yet to be written.
-        let (mut runs, mut dots, mut open) = (0, None, None);
-        for &place in &self.live_by_label() {
-            let mut rest = self.runs[place as usize].span;
-            let mut cursor = Cursor(&stamps[firsts[place as usize] as usize..]);
-            while let Some((part, stamp)) = cursor.split_off(&mut rest) {
-                let stamp = stamp.copied();
-                if stamp != open && (runs > 0 || dots.is_some()) {
-                    put_entry(out, &mut last, std::mem::take(&mut runs), dots, open);
-                }
-                open = stamp;
-                dots = (rest.start < rest.end).then(|| part.units());
-                runs += u64::from(dots.is_none());
-            }
-        }
-        if open.is_some() {
-            put_entry(out, &mut last, runs, dots, open);
-        }
-    }
-
-    /// This row, which has no stamps yet, with those that [`Self::encode_stamps`] gave. No other form of them is accepted.
-    pub(crate) fn with_encoded_stamps(mut self, mut bytes: &[u8]) -> Result<Self, Malformed> {
-        let order = self.live_by_label();
-        // For each live run, the entry that has its first dot.
-        let mut firsts = Places::from_elem(NOWHERE, self.runs.len());
-        let firsts = &mut firsts[..];
-        let mut entries = SmallVec::<[Entry; 24]>::with_capacity(bytes.len() / 3);
-        let (mut rest, mut last, mut previous) = (&order[..], Stamp::default(), None);
-        // So many dots of the next run have had their entries.
-        let mut taken = 0;
-        while !bytes.is_empty() {
-            let (runs, dots, stamp) = take_entry(&mut bytes, &mut last)?;
-            if (runs == 0 && dots.is_none()) || previous.replace(stamp) == Some(stamp) {
-                return Err(Malformed);
-            }
-            let number = entries.len() as u32;
-            let mut reach =
-                |place: u32| firsts[place as usize] = number.min(firsts[place as usize]);
-            let whole = rest.split_off(..runs.try_into().or(Err(Malformed))?);
-            for place in whole.ok_or(Malformed)? {
-                reach(*place);
-                taken = 0;
-            }
-            let mut ends_in = NOWHERE;
-            if let Some(dots) = dots {
-                ends_in = *rest.first().ok_or(Malformed)?;
-                if !(1..self.runs[ends_in as usize].span.units() - taken).contains(&dots) {
-                    return Err(Malformed);
-                }
-                reach(ends_in);
-                taken += dots;
-            }
-            entries.push(Entry {
-                stamp,
-                ends_in,
-                taken,
-            });
-        }
-        previous.flatten().ok_or(Malformed)?;
-
-        let entries = &entries[..];
-        let mut stamps = Stamps(Vec::with_capacity(
-            order.len() + entries.iter().filter(|it| it.ends_in != NOWHERE).count(),
-        ));
-        for ((place, run), first) in (0..).zip(&self.runs).zip(firsts) {
-            let mut span = run.span;
-            for entry in entries.get(*first as usize..).unwrap_or_default() {
-                if entry.ends_in != place {
-                    stamps.push(span, entry.stamp);
-                    break;
-                }
-                let end = run.span.start + entry.taken;
-                stamps.push(Span { end, ..span }, entry.stamp);
-                span.start = end;
-            }
-        }
-        self.stamps = stamps;
-        Ok(self)
-    }
-}
-
-/// As it has been decoded.
-struct Entry {
-    stamp: Option<Stamp>,
-    /// The place of the run that it ends inside, if any, and after how many of its dots.
-    ends_in: u32,
-    taken: u64,
 }
 
 /// Gives each of a line's different stamps, which are in order, the one that is to take its place.
-fn thin(stamps: &mut [(&Stamp, Stamp)]) {
+fn thin(stamps: &mut [(&Flat, Stamp)]) {
     // A reader would take an unknown birth from the earlier units too.
     stamps.iter_mut().fold(None, |latest, (_, it)| {
         it.born = it.born.or(latest);
         latest.max(it.born)
     });
-    let birth = |it: &(&Stamp, Stamp)| (it.1.born, it.1.is_amended);
+    let birth = |it: &(&Flat, Stamp)| (it.1.born, it.1.is_amended);
     stamps.sort_by_key(birth);
     for of_one_birth in stamps.chunk_by_mut(|a, b| birth(a) == birth(b)) {
         join_the_middle(of_one_birth, MOST_OF_ONE_BIRTH);
@@ -488,88 +419,4 @@ fn join_the_middle<T>(stamps: &mut [(T, Stamp)], most: usize) {
         let merged = middle.iter().fold(middle[0].1, |all, it| all.merge(it.1));
         middle.iter_mut().for_each(|it| it.1 = merged);
     }
-}
-
-fn form_of(stamp: Stamp, last: Stamp) -> u64 {
-    match stamp.born {
-        born if born == last.born => SAME_BIRTH,
-        None => UNKNOWN_BIRTH,
-        Some(_) => OTHER_BIRTH,
-    }
-}
-
-#[inline(always)]
-fn put_entry(
-    out: &mut Vec<u8>,
-    last: &mut Stamp,
-    runs: u64,
-    dots: Option<u64>,
-    stamp: Option<Stamp>,
-) {
-    if let Some(name) = stamp.and_then(|it| it.name) {
-        out.push(BEFORE_A_NAME);
-        out.extend(name.get().to_le_bytes());
-    }
-    let form = stamp.map_or(UNSTAMPED, |it| form_of(it, *last));
-    let amended = stamp.filter(|it| it.is_amended).map_or(0, |_| IS_AMENDED);
-    put(
-        out,
-        runs << 4 | dots.map_or(0, |_| HAS_DOTS) | amended | form,
-    );
-    dots.into_iter().for_each(|dots| put(out, dots));
-    let Some(stamp) = stamp else { return };
-    put_step(out, last.made, stamp.made);
-    if let Some(born) = stamp.born.filter(|_| form == OTHER_BIRTH) {
-        put_step(out, stamp.made, born);
-    }
-    *last = stamp;
-}
-
-#[inline(always)]
-fn take_entry(
-    bytes: &mut &[u8],
-    last: &mut Stamp,
-) -> Result<(u64, Option<u64>, Option<Stamp>), Malformed> {
-    let mut name = None;
-    if let Some(rest) = bytes.strip_prefix(&[BEFORE_A_NAME]) {
-        let (bits, rest) = rest.split_first_chunk().ok_or(Malformed)?;
-        name = Some(NonZeroU64::new(u64::from_le_bytes(*bits)).ok_or(Malformed)?);
-        *bytes = rest;
-    }
-    let head = take(bytes)?;
-    let (runs, is_amended, form) = (head >> 4, head & IS_AMENDED != 0, head & 3);
-    let dots = (head & HAS_DOTS != 0).then(|| take(bytes)).transpose()?;
-    if form == UNSTAMPED && !is_amended && name.is_none() {
-        return Ok((runs, dots, None));
-    }
-    let made = take_step(bytes, last.made)?;
-    let born = match form {
-        SAME_BIRTH => last.born,
-        OTHER_BIRTH => Some(take_step(bytes, made)?),
-        _ => None,
-    };
-    let stamp = Stamp {
-        made,
-        born,
-        is_amended,
-        name,
-    };
-    let is_sound = form_of(stamp, std::mem::replace(last, stamp)) == form;
-    is_sound
-        .then_some((runs, dots, Some(stamp)))
-        .ok_or(Malformed)
-}
-
-/// Steps wrap around, so that any two times have exactly one.
-fn put_step(out: &mut Vec<u8>, from: Timestamp, to: Timestamp) {
-    let step = to.0.wrapping_sub(from.0).cast_signed();
-    put(out, (step << 1 ^ step >> 63).cast_unsigned());
-}
-
-#[inline(always)]
-fn take_step(bytes: &mut &[u8], from: Timestamp) -> Result<Timestamp, Malformed> {
-    let step = take(bytes)?;
-    Ok(Timestamp(
-        from.0.wrapping_add(step >> 1 ^ (step & 1).wrapping_neg()),
-    ))
 }
