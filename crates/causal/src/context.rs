@@ -22,6 +22,7 @@ use crate::emptied::is_line;
 use crate::labels::{Label, Labels};
 use crate::moves::among;
 use crate::row::{DEAD, Run, State};
+use crate::scratch::with_table;
 use crate::spans;
 use crate::{Lane, Malformed, Row, TAKINGS_FIELD, Timestamp};
 
@@ -58,12 +59,16 @@ impl Context {
     }
 
     fn of_all(row: &Row) -> Self {
-        let mut renumbered = SmallVec::<[State; 128]>::from_elem(DEAD, row.labels.len());
-        let renumbered = &mut renumbered[..];
+        with_table(row.labels.len(), DEAD, |renumbered| {
+            Self::by_field(row, renumbered)
+        })
+    }
+
+    fn by_field(row: &Row, renumbered: &mut [State]) -> Self {
         let fields = row.labels.fields(0..row.labels.len());
         // Dots that were issued twice are in no line. They count as dead, like the older versions that they are.
         let fields = fields.filter(|(field, _)| *field != COLLIDED);
-        let mut names = SmallVec::<[_; 24]>::new();
+        let mut names = SmallVec::<[_; 16]>::new();
         let mut has_hashes = false;
         for (field, states) in fields {
             has_hashes |= field.len() >= HASHED_FIELD_BYTES;
@@ -112,6 +117,27 @@ impl Context {
         self.row.nameless()
     }
 
+    /// The dots that were seen in these fields, as dead.
+    pub fn dots_in<'a>(&self, fields: impl IntoIterator<Item = &'a [u8]>) -> Row {
+        let states = self.states_of(fields);
+        self.row
+            .as_dead(|state| states.binary_search(&state).is_ok())
+    }
+
+    /// The same for all other fields, with the dots that were seen dead.
+    pub fn dots_but_in<'a>(&self, fields: impl IntoIterator<Item = &'a [u8]>) -> Row {
+        let states = self.states_of(fields);
+        self.row
+            .as_dead(|state| states.binary_search(&state).is_err())
+    }
+
+    fn states_of<'a>(&self, fields: impl IntoIterator<Item = &'a [u8]>) -> SmallVec<[State; 8]> {
+        let state_of = |field| self.row.labels.state_of(Label::units(&short_name(field)));
+        let mut states = SmallVec::from_iter(fields.into_iter().filter_map(state_of));
+        states.sort_unstable();
+        states
+    }
+
     /// The dots that were seen dead. A clear repeats their ends.
     pub fn dead(&self) -> Row {
         self.row.dead()
@@ -147,10 +173,12 @@ impl Context {
 
     /// Whether there are some of these fields, and no line was seen in any other.
     pub(crate) fn has_no_line_but<'a>(&self, fields: impl Iterator<Item = &'a [u8]>) -> bool {
-        let mut names = SmallVec::<[_; 4]>::from_iter(fields.map(short_name));
-        names.sort_unstable();
-        let mut seen = self.row.labels.iter().map(|label| label.field);
-        !names.is_empty() && seen.all(|it| !is_line(it) || names.binary_search(&it.into()).is_ok())
+        let mut fields = fields.peekable();
+        fields.peek().is_some() && {
+            let states = self.states_of(fields);
+            let mut seen = (0..).zip(self.row.labels.iter());
+            seen.all(|(state, it)| !is_line(it.field) || states.binary_search(&state).is_ok())
+        }
     }
 
     /// [`Row::emptying`], for a write with this `ending`.
@@ -166,9 +194,7 @@ impl Context {
     /// The context of a client who has seen nothing in these fields.
     #[must_use]
     pub fn without_fields<'a>(&self, fields: impl IntoIterator<Item = &'a [u8]>) -> Self {
-        let state_of = |field| self.row.labels.state_of(Label::units(&short_name(field)));
-        let mut states = Vec::from_iter(fields.into_iter().filter_map(state_of));
-        states.sort_unstable();
+        let states = self.states_of(fields);
         let is_kept = |run: &Run| states.binary_search(&run.state).is_err();
         Self {
             row: Row {

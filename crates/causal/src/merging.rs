@@ -70,7 +70,7 @@ impl Row {
             _ => {
                 let (left, right) = rows.split_at_mut(rows.len() / 2);
                 let (mut long, mut short) = (Self::merge_all(left), Self::merge_all(right));
-                if long.is_empty() || long.runs.len() < short.runs.len() {
+                if (long.has_notes(), long.runs.len()) < (short.has_notes(), short.runs.len()) {
                     std::mem::swap(&mut long, &mut short);
                 }
                 long.merge_in(&short);
@@ -127,7 +127,11 @@ impl Row {
 
     fn merge_all_but_receipts(&mut self, other: &Self) -> Reach {
         let mut reach = self.merge_dots(other);
-        if !self.has_notes() && other.aliases.is_empty() && self.has_dead_all_buried_by(other) {
+        if self.aliases.is_empty()
+            && other.aliases.is_empty()
+            && self.has_dead_all_buried_by(other)
+            && self.burials.are_all_ahead_of(other)
+        {
             return reach;
         }
         let (aliases, burials) = (self.aliases.take(), self.burials.take());

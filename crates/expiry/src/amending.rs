@@ -109,15 +109,13 @@ pub fn is_of_two_carts(delta: &Row) -> bool {
 pub fn outline(copy: &Row) -> Row {
     const NAME: &[u8] = b"-";
     let copy = copy.hiding_moves();
-    let line = |(span, stamp)| Row::live(NAME, span).stamping(|_, _, _| Some(stamp));
-    let mut parts = Vec::from_iter(lines(&copy).map(line));
-    parts.extend([
+    Row::merge_all(&mut [
+        Row::live_in(NAME, lines(&copy)),
         copy.dead(),
         copy.hidden_by_moves().unwrap_or_default(),
         copy.ended().superseded_in(NAME),
         copy.only_fields(FIELDS.into_iter()).without(&copy.ended()),
-    ]);
-    Row::merge_all(&mut parts)
+    ])
 }
 
 /// A delta as `copy` is to merge it. If it amends a birth, so it does for the lines that have copied that birth meanwhile.

@@ -12,12 +12,12 @@ use smallvec::SmallVec;
 
 use super::{Flat, Stamps};
 use crate::encoding::{put, take};
-use crate::row::Stage;
+use crate::labels::Kind;
+use crate::scratch::with_table;
 use crate::spans;
 use crate::{Malformed, Row, Span};
 
-/// In a row's list of runs or of stamps.
-type Places = SmallVec<[u32; 128]>;
+/// No place in a list of runs or of entries.
 const NOWHERE: u32 = u32::MAX;
 
 const IS_AMENDED: u64 = Flat::IS_AMENDED;
@@ -45,49 +45,62 @@ struct Entry {
 }
 
 impl Row {
-    /// Fills `sorted` with the places of the live runs, in the order of their labels.
+    /// Runs `work` with the places of the live runs in the order of their labels, and a table that has [`NOWHERE`] for each run.
     #[inline(always)]
-    fn sort_by_label(&self, sorted: &mut Places) {
-        // The last count is that of the dead runs.
-        let mut starts = Places::from_elem(0, self.labels.len() + 1);
-        let (starts, dead) = (&mut starts[..], self.labels.len());
+    fn by_label<R>(&self, work: impl FnOnce(&[u32], &mut [u32]) -> R) -> R {
+        with_table(
+            2 * self.runs.len() + self.labels.len() + 1,
+            NOWHERE,
+            |table| {
+                let (order, rest) = table.split_at_mut(self.runs.len());
+                let (table, starts) = rest.split_at_mut(self.runs.len());
+                let live = self.sort_by_label(order, starts);
+                work(&order[..live], table)
+            },
+        )
+    }
+
+    /// Says how many runs are live. `starts` has room for each label, and then for the dead runs.
+    fn sort_by_label(&self, places: &mut [u32], starts: &mut [u32]) -> usize {
+        let dead = starts.len() - 1;
+        starts.fill(0);
         for run in &self.runs {
             starts[dead.min(run.state as usize)] += 1;
         }
         // The runs that are not live go behind the others, and are cut off.
         let (mut live, mut ended) = (0, self.runs.len() as u32);
-        for (state, start) in (0..).zip(&mut *starts) {
-            let is_live = self.stage(state) == Stage::Live;
+        let kinds = self.labels.kinds().chain([Kind::Superseded]);
+        for (start, kind) in starts.iter_mut().zip(kinds) {
+            let is_live = kind != Kind::Superseded;
             let count = std::mem::take(start);
             ended -= if is_live { 0 } else { count };
             *start = if is_live { live } else { ended };
             live += if is_live { count } else { 0 };
         }
-        sorted.resize(self.runs.len(), 0);
-        let places = &mut sorted[..];
         for (place, run) in (0..).zip(&self.runs) {
             let next = &mut starts[dead.min(run.state as usize)];
             places[*next as usize] = place;
             *next += 1;
         }
-        sorted.truncate(live as usize);
+        live as usize
     }
 
     pub(crate) fn encode_stamps(&self, out: &mut Vec<u8>) {
+        self.by_label(|order, firsts| self.put_entries(order, firsts, out));
+    }
+
+    fn put_entries(&self, order: &[u32], firsts: &mut [u32], out: &mut Vec<u8>) {
         // For each run, the first stamp that is not wholly before it.
         let (stamps, mut next) = (&self.stamps.0[..], 0);
-        let (mut firsts, mut order) = (Places::from_elem(0, self.runs.len()), Places::new());
-        let firsts = &mut firsts[..];
         for (first, run) in firsts.iter_mut().zip(&self.runs) {
             while (stamps.get(next)).is_some_and(|it| it.0.bound() <= run.span.first()) {
                 next += 1;
             }
             *first = next as u32;
         }
-        self.sort_by_label(&mut order);
         // The entry that has yet to be written. No span has 0 dots.
         let (mut last, mut runs, mut dots, mut open) = (&Flat::default(), 0, 0, &NONE);
-        for &place in &order[..] {
+        for &place in order {
             let Span {
                 lane,
                 mut start,
@@ -118,13 +131,20 @@ impl Row {
     }
 
     /// Gives this row, which has no stamps yet, those that [`Self::encode_stamps`] gave. No other form of them is accepted.
-    pub(crate) fn decode_stamps(&mut self, mut bytes: &[u8]) -> Result<(), Malformed> {
-        // For each live run, the entry that has its first dot.
-        let (mut firsts, mut order) = (Places::from_elem(NOWHERE, self.runs.len()), Places::new());
-        let firsts = &mut firsts[..];
-        self.sort_by_label(&mut order);
-        let mut entries = SmallVec::<[Entry; 64]>::with_capacity(bytes.len() / 3);
-        let (mut rest, mut last, mut previous) = (&order[..], Flat::default(), None);
+    pub(crate) fn decode_stamps(&mut self, bytes: &[u8]) -> Result<(), Malformed> {
+        self.stamps = self.by_label(|order, firsts| self.take_entries(order, firsts, bytes))?;
+        Ok(())
+    }
+
+    /// `firsts` is to have, for each live run, the entry that has its first dot.
+    fn take_entries(
+        &self,
+        order: &[u32],
+        firsts: &mut [u32],
+        mut bytes: &[u8],
+    ) -> Result<Stamps, Malformed> {
+        let mut entries = SmallVec::<[Entry; 2]>::with_capacity(bytes.len().saturating_sub(10) / 2);
+        let (mut rest, mut last, mut previous) = (order, Flat::default(), None);
         // So many dots of the next run have had their entries.
         let (mut taken, mut cuts) = (0, 0);
         while !bytes.is_empty() {
@@ -175,8 +195,7 @@ impl Row {
                 span.start = end;
             }
         }
-        self.stamps = Stamps(stamps);
-        Ok(())
+        Ok(Stamps(stamps))
     }
 }
 

@@ -186,6 +186,11 @@ impl Keys {
         self.shards[shard].slots.get_mut(&Hashed(id))
     }
 
+    /// A slot's decoded row. Whoever changes it must then [put](Store::put_row) it.
+    pub fn decoded_mut(&mut self, id: RowId) -> Option<&mut Arc<Row>> {
+        self.peek_mut(id)?.decoded.as_mut()
+    }
+
     /// Says whether there is such a slot.
     #[inline]
     fn touch(&mut self, id: RowId) -> bool {

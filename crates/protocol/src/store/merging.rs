@@ -61,9 +61,16 @@ impl Store {
             .iter()
             .any(|it| is_involved(it) || it.has_claims());
         let is_listed = self.feed.wants(is_vacant);
-        let mut shared = old.clone();
+        let mut unslotted;
+        let shared = match self.keys.decoded_mut(id).filter(|it| Arc::ptr_eq(it, &old)) {
+            Some(in_its_slot) => in_its_slot,
+            None => {
+                unslotted = old.clone();
+                &mut unslotted
+            }
+        };
         let old = (is_object || is_indexed || is_listed).then_some(old);
-        let row = Arc::make_mut(&mut shared);
+        let row = Arc::make_mut(shared);
         let (
             Absorbed {
                 mut changed,
@@ -100,7 +107,7 @@ impl Store {
             *row = std::mem::take(row).with_receipts(receipts);
             self.has_receipts = true;
         }
-        let row = shared;
+        let row = shared.clone();
         if !changed {
             return Ok(Merged {
                 row,
