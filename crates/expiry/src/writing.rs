@@ -246,10 +246,9 @@ pub fn ends_first(plan: &Plan, context: &Context) -> Row {
     if !plan.clears() && removed.peek().is_none() {
         return Row::default();
     }
-    let lines = context.without_fields(FIELDS);
     match plan.clears() {
-        true => lines.dots().seen(),
-        false => (lines.dots().without(&lines.without_fields(removed).dots())).seen(),
+        true => context.dots_but_in(FIELDS),
+        false => context.dots_in(removed.filter(|it| !FIELDS.contains(it))),
     }
 }
 
@@ -258,10 +257,7 @@ pub fn cleared(plan: &Plan, context: &Context) -> Row {
     if !plan.clears() || !context.has_field(DEADLINE) {
         return Row::default();
     }
-    (context
-        .dots()
-        .without(&context.without_fields([DEADLINE]).dots()))
-    .seen()
+    context.dots_in([DEADLINE])
 }
 
 /// Once a write has its dots, makes its deadline name whatever the writer will know to be live.
