@@ -42,13 +42,13 @@ impl Store {
             let slot = self.slot(id)?;
             (slot.digest(), slot.row().clone())
         };
-        let is_object = key.space() == Space::Object;
-        let page = is_object.then(|| incoming.as_page_for(&old));
+        let is_a_page = key.space() == Space::Object;
+        let page = is_a_page.then(|| incoming.as_page_for(&old));
         let incoming = page.as_ref().unwrap_or(incoming);
         // Repair may bring news of deaths without the name, which this copy must keep for what is still live.
         let named = (!key.has_name()).then(|| self.with_name(key)).transpose()?;
         let key = named.as_ref().unwrap_or(key);
-        let object = is_object
+        let object = is_a_page
             .then(|| self.merged_object(level, parcel, &old, incoming))
             .transpose()?;
         let set_aside = match old.may_strand(incoming) {
@@ -60,7 +60,8 @@ impl Store {
         let is_indexed = [&*old, incoming]
             .iter()
             .any(|it| is_involved(it) || it.has_claims());
-        let is_listed = self.feed.wants(is_vacant);
+        // Only its name tells that a row is an object's.
+        let (is_object, is_listed) = (key.space() == Space::Object, self.feed.wants(is_vacant));
         let mut unslotted;
         let shared = match self.keys.decoded_mut(id).filter(|it| Arc::ptr_eq(it, &old)) {
             Some(in_its_slot) => in_its_slot,
