@@ -1,0 +1,177 @@
+//! Reads of many keys share a ballot, and each gets the answer that it would have got alone.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use cartwheel_checker::{Change, Read, Request, Write};
+use cartwheel_protocol::{Level, Reply};
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, remove, seconds};
+
+use crate::{nine, three};
+
+fn everywhere(item: &str) -> Write {
+    Write {
+        w: 3,
+        ..add(item, 1)
+    }
+}
+
+/// Each has a mug.
+fn carts(cluster: &mut Cluster, host: Host, count: usize) -> Vec<Key> {
+    let keys = Vec::from_iter((0..count).map(|it| cart(&format!("k{it}"))));
+    write_all(cluster, host, &keys, everywhere("mug"));
+    keys
+}
+
+fn write_all(cluster: &mut Cluster, host: Host, keys: &[Key], write: Write) {
+    let writes = Vec::from_iter(keys.iter().map(|it| cluster.begin(host, it, write.clone())));
+    writes.into_iter().for_each(|it| _ = cluster.wait(it));
+}
+
+/// All at once.
+fn read_all(cluster: &mut Cluster, host: Host, keys: &[Key]) -> Vec<String> {
+    let read = Request::Read(Read {
+        r: 2,
+        ..Read::default()
+    });
+    let reads = Vec::from_iter(keys.iter().map(|it| cluster.submit(host, it, read.clone())));
+    reads.iter().for_each(|it| _ = cluster.wait(*it));
+    reads.into_iter().map(|it| cluster.says(it)).collect()
+}
+
+fn most_keys_asked(cluster: &mut Cluster) -> Rc<Cell<usize>> {
+    let most = Rc::new(Cell::new(0));
+    let seen = most.clone();
+    cluster.watch(move |item| seen.set(seen.get().max(item.keys_asked())));
+    most
+}
+
+#[test]
+fn hundreds_of_reads_take_few_questions_and_find_what_their_entry_lacks() {
+    let (mut cluster, [a, b, _]) = three();
+    let keys = carts(&mut cluster, a, 200);
+    cluster.hold(move |item| item.to == a && item.may_bring_write());
+    write_all(&mut cluster, b, &keys[100..], add("pen", 1));
+    let questions = cluster.count(|item| item.asks_for_read());
+    let shown = read_all(&mut cluster, a, &keys);
+    assert_eq!(shown[..100], ["1 mug"; 100]);
+    assert_eq!(shown[100..], ["1 mug, 1 pen"; 100]);
+    assert!(questions.get() < 20, "{} questions", questions.get());
+    cluster.release();
+    cluster.finish();
+}
+
+#[test]
+fn a_read_that_only_shows_finds_what_its_entry_lacks() {
+    let (mut cluster, [a, b, _]) = three();
+    let keys = carts(&mut cluster, a, 50);
+    cluster.hold(move |item| item.to == a && item.may_bring_write());
+    write_all(&mut cluster, b, &keys, add("pen", 1));
+    for key in &keys {
+        let read = cartwheel_protocol::Read {
+            only_shows: true,
+            ..cartwheel_protocol::Read::of(key.clone())
+        };
+        cluster.begin_unrecorded(a, cartwheel_protocol::Request::Read(read.into()));
+    }
+    cluster.run_for(millis(50));
+    for _ in &keys {
+        let Some((_, Reply::Found(found))) = cluster.take_unrecorded() else {
+            panic!("a read was not answered");
+        };
+        assert_eq!(found.decoded.quantity(b"pen"), 1);
+    }
+}
+
+#[test]
+fn an_entry_that_owns_nothing_gets_a_large_cart_apart_from_the_small_ones() {
+    let large = cart("{k}large");
+    let (mut cluster, [a, ..]) = nine(&large);
+    let mut keys = Vec::from_iter((0..20).map(|it| cart(&format!("{{k}}{it}"))));
+    write_all(&mut cluster, a, &keys, everywhere("mug"));
+    let mut lines = everywhere("mug");
+    (lines.changes).extend((0..200).map(|it| Change::Add(format!("{it:0100}"), 1)));
+    cluster.save(a, &large, lines);
+    keys.push(large.clone());
+    let (stranger, most) = (cluster.strangers(&large)[0], most_keys_asked(&mut cluster));
+    let mut shown = read_all(&mut cluster, stranger, &keys);
+    assert_eq!(shown.pop().unwrap().matches(", ").count(), 200);
+    assert_eq!(shown, ["1 mug"; 20]);
+    assert!(most.get() > 10);
+    cluster.finish();
+}
+
+#[test]
+fn a_side_that_is_cut_off_degrades_its_ballots_whole() {
+    let (mut cluster, [a, ..]) = three();
+    let keys = carts(&mut cluster, a, 100);
+    cluster.isolate(&[a]);
+    for longest in [seconds(2), millis(5)] {
+        let began = cluster.now();
+        let shown = read_all(&mut cluster, a, &keys);
+        assert_eq!(shown, ["1 mug (degraded)"; 100]);
+        assert!(cluster.now() - began < longest);
+    }
+    cluster.finish();
+}
+
+/// The pens are on B and C, and B comes back on an empty disk. It votes in some partitions before others.
+#[test]
+fn a_voter_that_has_caught_up_in_some_partitions_speaks_for_no_others() {
+    let (mut cluster, [a, b, c]) = three();
+    let keys = carts(&mut cluster, a, 100);
+    cluster.hold(move |item| item.to == a && item.carries_rows());
+    write_all(&mut cluster, c, &keys, add("pen", 1));
+    cluster.wipe(b);
+    cluster.start(b);
+    let began = cluster.now();
+    while cluster.now() - began < seconds(8) {
+        assert_eq!(read_all(&mut cluster, a, &keys), ["1 mug, 1 pen"; 100]);
+        cluster.run_for(millis(30));
+    }
+}
+
+#[test]
+fn below_level_13_each_question_has_one_key() {
+    let shape = Shape {
+        nodes_per_dc: 1,
+        level: Level::V12,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    let keys = carts(&mut cluster, 0, 50);
+    let most = most_keys_asked(&mut cluster);
+    assert_eq!(read_all(&mut cluster, 0, &keys), ["1 mug"; 50]);
+    assert_eq!(most.get(), 1);
+    cluster.finish();
+}
+
+#[test]
+fn a_cart_that_both_sides_have_edited_is_read_in_one_round_after_a_heal() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    cluster.save(a, &key, everywhere("mug"));
+    cluster.save(a, &key, everywhere("cup"));
+    let seen = cluster.read(a, &key);
+    let side = [&crate::neighbours(&cluster, c)[..], &[c]].concat();
+    cluster.isolate(&side);
+    for host in [a, c] {
+        cluster.save(host, &key, add("ink", 1));
+    }
+    cluster.run_for(seconds(10));
+    for (host, old, new) in [(a, "mug", "pen"), (c, "cup", "hat")] {
+        let mut swap = remove(seen, old);
+        swap.changes.push(Change::Add(new.into(), 1));
+        cluster.save(host, &key, swap);
+    }
+    cluster.hold(|item| item.may_bring_rows());
+    cluster.mend_all();
+    cluster.run_for(seconds(3));
+    let began = cluster.now();
+    assert_eq!(cluster.shows(c, &key), "1 hat, 2 ink, 1 pen");
+    let took = cluster.now() - began;
+    assert!(took < millis(35), "it took {took:?}");
+    cluster.release();
+    cluster.finish();
+}
