@@ -299,6 +299,10 @@ impl Reading {
         if self.copies.len() == 1 && (!needs_receipts || merged.receipts().is_empty()) {
             return Ok(None);
         }
+        // No write can be built on a read that gives no context, so half of a request can go no further.
+        if self.read.only_shows && merged.receipts().is_empty() {
+            return Ok(None);
+        }
         let shown = self.shown();
         let held = SmallVec::<[_; 3]>::from_iter(shown.iter().map(Shown::held));
         let differences = Differences::between(&held, may_be_cut_off);
