@@ -12,7 +12,6 @@ mod parting;
 mod probes;
 mod quorums;
 mod roll;
-mod warming;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -100,7 +99,6 @@ pub(crate) struct Peers {
     last_return: Time,
     /// The last of the silent that was called.
     recalled: NodeId,
-    warming: warming::Warming,
 }
 
 /// A time in which a peer remembers what it has been asked: one session, with one life of its disk.
@@ -214,7 +212,6 @@ impl Peers {
             next_search: now,
             rejoins_until: now,
             recalled: me,
-            warming: Default::default(),
             next_recall: now,
             last_return: now,
         }
@@ -762,12 +759,6 @@ impl Peers {
     }
 
     fn judge(&mut self, node: NodeId, link: Standing) {
-        if link != Standing::Silent
-            && self.link(node) == Standing::Silent
-            && self.must_warm_up(node)
-        {
-            return;
-        }
         let now = self.now;
         let peer = self.record(node);
         let before = std::mem::replace(&mut peer.link, link);
@@ -910,7 +901,6 @@ impl Peers {
     /// Judges the peers that owe replies. It takes no time for the others.
     pub fn tick(&mut self) {
         self.prompt_members = None;
-        self.end_warm_up();
         self.review_partings();
         self.time_laggards_again();
         self.review_interests();
