@@ -321,8 +321,11 @@ impl Cluster {
         let host = older.host;
         self.resume(host);
         if self.node(host).is_some() {
+            // The node may refuse writes at once.
+            let failing = self.begin_fault(FaultKind::DiskFailing(self.name(host).into()));
             self.unmount(host);
             self.drive(host, Node::disk_failed);
+            self.end_fault(Some(failing));
         }
         let salvaged = self.machines[host]
             .disk
