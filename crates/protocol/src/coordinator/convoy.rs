@@ -10,8 +10,6 @@ use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
 
-use smallvec::{SmallVec, smallvec};
-
 use crate::time::millis;
 use crate::timing::write::{ANSWER_WITHIN, LONGEST_GATHERING};
 use crate::{Map, Time};
@@ -29,7 +27,7 @@ pub(super) const FULL_WEIGHT: usize = 1 << 20;
 /// `route` is all that requests must have in common to travel together.
 pub(super) struct Convoy<Route, Rider> {
     pub route: Route,
-    pub riders: SmallVec<[Rider; 1]>,
+    pub riders: Vec<Rider>,
     /// When its first rider asked.
     pub since: Time,
     pub left: Time,
@@ -43,7 +41,7 @@ impl<Route, Rider> Convoy<Route, Rider> {
     pub fn of_one(route: Route, rider: Rider, left: Time) -> Self {
         Self {
             route,
-            riders: smallvec![rider],
+            riders: vec![rider],
             since: left,
             left,
             passengers: 0,
@@ -72,7 +70,7 @@ struct Traffic {
 }
 
 struct Gathering<Rider> {
-    riders: SmallVec<[Rider; 1]>,
+    riders: Vec<Rider>,
     weight: usize,
     since: Time,
 }
@@ -132,7 +130,7 @@ impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
             });
         }
         let blank = || Gathering {
-            riders: SmallVec::new(),
+            riders: Vec::new(),
             weight: 0,
             since,
         };
@@ -147,13 +145,7 @@ impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
     }
 
     /// Sends riders of an earlier convoy round again, at once. They have been waiting `since` then.
-    pub fn send_again(
-        &mut self,
-        now: Time,
-        route: &Route,
-        since: Time,
-        riders: SmallVec<[Rider; 1]>,
-    ) {
+    pub fn send_again(&mut self, now: Time, route: &Route, since: Time, riders: Vec<Rider>) {
         let Some(passengers) = riders.len().checked_sub(1) else {
             return;
         };

@@ -76,7 +76,7 @@ pub(super) enum InDoubt {
 /// The writers of one batch to whom an issuer has answered that the cart may be full.
 pub(super) struct Doubted {
     pub destination: Destination,
-    pub writers: SmallVec<[Writer; 1]>,
+    pub writers: Vec<Writer>,
     /// When the first of them asked.
     pub since: Time,
     pub issuer: NodeId,
@@ -177,8 +177,7 @@ impl SizeChecks {
             true => ceiling + taken,
             false => local.settings.max_cart_bytes + taken,
         };
-        let (mut fitting, mut keyed, mut far_over) =
-            (SmallVec::new(), SmallVec::new(), SmallVec::new());
+        let (mut fitting, mut keyed, mut far_over) = (Vec::new(), Vec::new(), Vec::new());
         // The read has shown nothing of the writes that the issuer was still waiting for. They get until the deadline.
         let up_to = match local.now < batch.deadline(local) {
             true => u64::from(batch.fullness.stored) + local.settings.leeway(),
@@ -310,7 +309,7 @@ impl Doubted {
 }
 
 /// The owner that some writers were asking for their records cannot answer. Those that are refused are taken out.
-pub(super) fn go_on_without_owner(local: &mut Local, writers: &mut SmallVec<[Writer; 1]>) {
+pub(super) fn go_on_without_owner(local: &mut Local, writers: &mut Vec<Writer>) {
     let Some(SizeCheck::AskingOwners {
         owners, in_doubt, ..
     }) = writers.first().map(|writer| writer.size_check.clone())

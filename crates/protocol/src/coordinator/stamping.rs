@@ -249,7 +249,7 @@ impl Stamping {
             at_entry: now.time,
         };
         let mut correction = review.correction();
-        correction.ended = correction.ended.merge(flags);
+        correction.ended.merge_in(flags);
         let is_amended = correction.stamp.is_some() || !correction.ended.is_empty();
         if let Some(saved) = self.early_flags.take() {
             correction.ended = correction.ended.merge(&saved);

@@ -319,12 +319,12 @@ impl Writing {
         let mut grants = grants.into_iter();
         let mut stamps = stamps.into_iter();
         let mut doubted = None;
-        for mut writer in std::mem::take(&mut self.convoy.riders) {
+        self.convoy.riders.retain_mut(|writer| {
             let stamped = writer.needs_dots().then(|| stamps.next()?).flatten();
             match writer.needs_dots().then(|| grants.next()).flatten() {
                 Some(Grant::Dots(allocation, None)) if writer.is_unwanted() => {
                     local.counters.writes_withdrawn += 1;
-                    self.convoy.riders.push(writer.withdrawn(&allocation));
+                    writer.withdraw(&allocation);
                 }
                 Some(Grant::Dots(mut allocation, receipt)) => {
                     if writer.has_seen(&allocation) {
@@ -332,34 +332,36 @@ impl Writing {
                         take_unused_actor(&mut allocation, local.entropy.u64(..));
                     }
                     writer.take_dots(allocation, receipt, stamped, issuers_dead.clone());
-                    self.convoy.riders.push(writer);
                 }
                 Some(Grant::DotsAndDeadlines(allocation, receipt, deadlines)) => {
                     writer.repeat_deadlines(*deadlines);
                     writer.take_dots(allocation, Some(receipt), stamped, issuers_dead.clone());
-                    self.convoy.riders.push(writer);
                 }
                 Some(Grant::KeyReused) => {
                     local.counters.refused_writes += 1;
                     local.reply(writer.ticket, Reply::Refused(Refusal::IdempotencyKeyReused));
+                    return false;
                 }
                 Some(Grant::NeedsARead) => {
-                    local.reply(writer.ticket, Reply::Refused(Refusal::NeedsARead))
+                    local.reply(writer.ticket, Reply::Refused(Refusal::NeedsARead));
+                    return false;
                 }
                 Some(Grant::MayBeFull(fullness)) => {
                     let batch = doubted.get_or_insert_with(|| Doubted {
                         destination: self.convoy.route.clone(),
-                        writers: SmallVec::new(),
+                        writers: Vec::new(),
                         since: self.convoy.since,
                         issuer,
                         fullness,
                     });
                     batch.fullness.has_text |= fullness.has_text;
-                    batch.writers.push(writer);
+                    batch.writers.push(writer.clone());
+                    return false;
                 }
-                None => self.convoy.riders.push(writer),
+                None => {}
             }
-        }
+            true
+        });
         if let Some(batch) = doubted {
             desk.size_checks.add(batch);
         }
@@ -460,7 +462,7 @@ impl Writing {
             unanswered: self.errand.unanswered.clone(),
         };
         let mut recounts = Vec::new();
-        let (mut again, mut adds, mut in_turn) = (SmallVec::new(), Vec::new(), 0);
+        let (mut again, mut adds, mut in_turn) = (Vec::new(), Vec::new(), 0);
         for mut writer in convoy.riders.drain(..).rev() {
             let told = reports.pop();
             if writer.is_withdrawn {

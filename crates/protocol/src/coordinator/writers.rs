@@ -464,15 +464,15 @@ impl Writer {
             && (self.is_still_wanted.as_ref()).is_some_and(|it| !it.0(&Row::default()))
     }
 
-    /// What goes on in its place, so that its turn ends and its dots leave no gap.
-    pub fn withdrawn(self, allocation: &Allocation) -> Self {
+    /// Leaves only what ends its turn, and closes the gap of its dots.
+    pub fn withdraw(&mut self, allocation: &Allocation) {
         let (plan, stamping) = Default::default();
-        Self {
+        *self = Self {
             delta: Row::killing(allocation.spans.iter().copied()),
             is_withdrawn: true,
             takes_turn: self.takes_turn,
-            turn: self.turn,
-            before_its_look: self.before_its_look,
+            turn: self.turn.take(),
+            before_its_look: self.before_its_look.take(),
             ..Self::new(
                 self.ticket,
                 plan,
