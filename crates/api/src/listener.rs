@@ -415,7 +415,7 @@ async fn serve_connection(
                 news.as_deref().map(redis::Redirects::new),
                 &shared,
                 client,
-                stop.comes(),
+                &stop,
             ))
             .await
         }

@@ -28,7 +28,7 @@ use super::redirects::{Arrival, Redirects};
 use super::request_memory::RequestMemory;
 use super::session::Session;
 use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, Rejection, WaitingOn};
-use crate::listener::{Shared, Stream};
+use crate::listener::{Shared, Stop, Stream};
 
 const READ_BYTES: usize = 16 << 10;
 /// An idle connection keeps a buffer of up to this size.
@@ -43,7 +43,7 @@ pub async fn serve_connection(
     redirects: Option<Redirects<'_>>,
     shared: &Shared,
     client: &Arc<Client>,
-    stopping: impl Future<Output = ()>,
+    stop: &Stop,
 ) {
     let environment = Environment::new(&shared.store, client);
     let mut connection = Connection {
@@ -62,9 +62,13 @@ pub async fn serve_connection(
         output: Output::new(),
         farewell: None,
     };
-    let mut stopping = pin!(stopping.fuse());
+    let mut stopping = pin!(stop.comes().fuse());
+    // The task's waker never changes, so it need be left there only once.
+    let mut is_first_round = true;
     let rounds = poll_fn(|cx| {
-        if stopping.poll_unpin(cx).is_ready() {
+        if (std::mem::take(&mut is_first_round) || stop.has_come())
+            && stopping.poll_unpin(cx).is_ready()
+        {
             connection.farewell = Some(Box::new(Farewell::begin()));
         }
         connection.go_round(cx)
@@ -113,6 +117,11 @@ impl Connection<'_> {
             self.environment.give_no_more_turns();
         }
         self.request_memory.take_turn(cx);
+        // Replies that go first acknowledge what has come since. The read would otherwise send a packet for that.
+        let has_replied = self.farewell.is_none()
+            && !self.pipeline.has_futures()
+            && self.pipeline.gather_served(cx, &mut self.output)
+            && self.output.send(self.stream, cx)?.any;
         let had_bytes = self.input.len();
         let read = self.read(cx);
         // After the read, so that whatever was sent during a pause is covered by the look that follows it.
@@ -156,7 +165,8 @@ impl Connection<'_> {
         let is_ending = self.session.is_over || self.has_ended;
         self.output.keeps_last_byte = self.farewell.is_some() && !is_ending;
         self.draw_an_acknowledgement()?;
-        let sent = self.output.send(self.stream, cx)?;
+        let mut sent = self.output.send(self.stream, cx)?;
+        sent.any |= has_replied;
         if self.pipeline.has_futures() {
             self.pipeline.announce_first(&self.output);
         }

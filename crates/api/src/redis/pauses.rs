@@ -22,6 +22,8 @@ pub struct PauseWatch<'a> {
     /// Wakes an idle connection to look. If it looked only at its next command, it would blame an old pause for
     /// a half close that came long after.
     next_pause: BoxFuture<'a, ()>,
+    /// That has the task's waker, which never changes.
+    is_watching: bool,
 }
 
 impl<'a> PauseWatch<'a> {
@@ -31,6 +33,7 @@ impl<'a> PauseWatch<'a> {
             handle,
             seen: arrived,
             next_pause: handle.pause_after(arrived).fuse().boxed(),
+            is_watching: false,
         }
     }
 
@@ -42,7 +45,9 @@ impl<'a> PauseWatch<'a> {
         if was_paused {
             *self = Self::new(self.handle, epoch);
         }
-        _ = self.next_pause.poll_unpin(cx);
+        if !std::mem::replace(&mut self.is_watching, true) {
+            _ = self.next_pause.poll_unpin(cx);
+        }
         was_paused
     }
 }
