@@ -26,7 +26,8 @@
 | **Slow**, **down**, **unreachable** | What a node concludes about a peer from its own requests. A peer that is *down* is only asked last. After seconds of silence it is *unreachable*, and operators are told. |
 | **Retry budget** | What a node may send to one peer beyond the first try of each request. |
 | **Hedge** | A second copy of a request, sent when the first is late. |
-| **Convoy** | Requests for one key that a coordinator sends as one batch. This is request coalescing. |
+| **Ballot** | One poll for the reads of many keys that have the same owners. It is the first round of every read. |
+| **Convoy** | Writes to one key that a coordinator sends as one batch. This is request coalescing. |
 | **Sync** | A node compares a partition's Merkle tree with a peer's, and fetches the rows that differ. Making a write durable on disk is an *fsync*. |
 | **Repair** | The syncs that every pair of replicas makes at an interval: in Dynamo's words, *anti-entropy*. *Read repair* updates the replicas that a read found behind. |
 | **Pacer** | What slows background work down when clients' requests run late. |
