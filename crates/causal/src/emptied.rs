@@ -73,11 +73,9 @@ impl Row {
 
     /// This stored row, with no trace of the lines that have gone.
     #[must_use]
-    pub fn burying_traces(self) -> Self {
-        match self.traces() {
-            none if none.is_empty() => self,
-            traces => self.merge(&traces),
-        }
+    pub fn burying_traces(mut self) -> Self {
+        self.merge_in(&self.traces());
+        self
     }
 
     /// The shadows that this row knows of, as dead. A write that repeats an emptying's ends as a burial does so with its shadows.

@@ -85,10 +85,7 @@ impl Row {
         let displaced = self.displaced_by_merge(incoming);
         let was_thinned = self.stamps.are_enough_to_thin();
         let reach = self.merge_all_but_receipts(incoming);
-        let had_collision = !displaced.is_empty() && !self.covers(&displaced);
-        if had_collision {
-            self.merge_all_but_receipts(&displaced);
-        }
+        let had_collision = self.keep(&displaced);
         let changed = had_collision || reach.has_notes || !reach.dots.is_empty();
         if changed {
             self.end_leftovers();
@@ -121,7 +118,7 @@ impl Row {
             *self = std::mem::take(self).burying_idle_lowerings();
         }
         if self.labels.has(Kind::Superseded) {
-            self.merge_in(&self.traces());
+            *self = std::mem::take(self).burying_traces();
         }
     }
 
