@@ -1,6 +1,6 @@
 # Nodes pull what they missed, by a log
 
-*2027-01-08. Status: current.*
+*2027-01-08. Status: current, but their state is now kept [by the group](pulls-by-the-group.md).*
 
 **Decision.** Each batch logs the keys that it changed. A peer pulls that log from a cursor, which it stores with the rows. Hints and a previous owner's rows are
 pulled in the same way, and handoff is gone. Merkle trees remain for a node with no cursor, and as the net under the log.
