@@ -117,11 +117,6 @@ impl Connection<'_> {
             self.environment.give_no_more_turns();
         }
         self.request_memory.take_turn(cx);
-        // Replies that go first acknowledge what has come since. The read would otherwise send a packet for that.
-        let has_replied = self.farewell.is_none()
-            && !self.pipeline.has_futures()
-            && self.pipeline.gather_served(cx, &mut self.output)
-            && self.output.send(self.stream, cx)?.any;
         let had_bytes = self.input.len();
         let read = self.read(cx);
         // After the read, so that whatever was sent during a pause is covered by the look that follows it.
@@ -165,8 +160,7 @@ impl Connection<'_> {
         let is_ending = self.session.is_over || self.has_ended;
         self.output.keeps_last_byte = self.farewell.is_some() && !is_ending;
         self.draw_an_acknowledgement()?;
-        let mut sent = self.output.send(self.stream, cx)?;
-        sent.any |= has_replied;
+        let sent = self.output.send(self.stream, cx)?;
         if self.pipeline.has_futures() {
             self.pipeline.announce_first(&self.output);
         }

@@ -508,37 +508,9 @@ impl<'a> Pipeline<'a> {
         let of_jobs = std::mem::take(&mut *self.environment.finished.lock().unwrap());
         of_jobs.into_iter().for_each(|it| self.take_finished(it));
         let (depth, length) = (self.depth(), output.len());
-        self.write_replies(cx, output, Some(has_more));
-        if self.places.is_empty() {
-            self.places.shrink_to(KEPT_PLACES);
-            self.ended.shrink_to(KEPT_PLACES);
-            if !has_more {
-                self.burst = Burst::default();
-            }
-        }
-        self.depth() < depth || output.len() > length
-    }
-
-    /// The same before the connection has read, for the commands that the node has served in one request. Says whether it wrote
-    /// any, and left none that it could have.
-    pub fn gather_served(&mut self, cx: &mut Context, output: &mut Output) -> bool {
-        let length = output.len();
-        !(self.has_sent_ahead() || self.is_mid_reply())
-            && self.write_replies(cx, output, None)
-            && output.len() > length
-    }
-
-    /// Says whether its turn was long enough. If it is not known whether the client `has_more`, it writes no failure.
-    fn write_replies(
-        &mut self,
-        cx: &mut Context,
-        output: &mut Output,
-        has_more: Option<bool>,
-    ) -> bool {
         let scheduler = &self.environment.client.limits.scheduler;
-        let (mut next_look, mut has_time) = (output.len() + BYTES_BETWEEN_LOOKS, true);
-        while has_time
-            && self.continue_piecewise(output).is_ready()
+        let mut next_look = length + BYTES_BETWEEN_LOOKS;
+        while self.continue_piecewise(output).is_ready()
             && self.poll_head(cx, output, has_more).is_ready()
         {
             // A short reply to a read may still have had to walk a large row, so those are counted too.
@@ -549,12 +521,19 @@ impl<'a> Pipeline<'a> {
             }
             if is_time_to_look && !self.places.is_empty() && scheduler.is_turn_over() {
                 cx.waker().wake_by_ref();
-                has_time = false;
+                break;
             }
         }
         let Environment { store, client, .. } = self.environment;
         client.end_all(&store.handle, self.ended.drain(..));
-        has_time
+        if self.places.is_empty() {
+            self.places.shrink_to(KEPT_PLACES);
+            self.ended.shrink_to(KEPT_PLACES);
+            if !has_more {
+                self.burst = Burst::default();
+            }
+        }
+        self.depth() < depth || output.len() > length
     }
 
     /// Lets the head wait for the pool of replies, unless too many replies are waiting for the client. The
@@ -589,12 +568,7 @@ impl<'a> Pipeline<'a> {
     }
 
     /// Ready if it has written the reply of the first command.
-    fn poll_head(
-        &mut self,
-        cx: &mut Context,
-        output: &mut Output,
-        has_more: Option<bool>,
-    ) -> Poll<()> {
+    fn poll_head(&mut self, cx: &mut Context, output: &mut Output, has_more: bool) -> Poll<()> {
         let Environment {
             store, own_writes, ..
         } = self.environment;
@@ -624,16 +598,13 @@ impl<'a> Pipeline<'a> {
                     self.repeat_large_reads(cx);
                     return Poll::Pending;
                 }
-                let is_served =
-                    matches!(outcome, Ok(node::Reply::Found(_) | node::Reply::Saved(_)));
-                if shape.is_unfinished(&outcome) || (has_more.is_none() && !is_served) {
+                if shape.is_unfinished(&outcome) {
                     self.take_outcome(0, outcome);
                     cx.waker().wake_by_ref();
                     return Poll::Pending;
                 }
                 render((shape, Some(key)), outcome, store, reply)
             }
-            Place::Fetched(_) | Place::Answered(_) if has_more.is_none() => return Poll::Pending,
             Place::Fetched(fetched) => render(
                 (&mut fetched.shape, None),
                 std::mem::replace(&mut fetched.outcome, Err(Stopped)),
@@ -654,7 +625,7 @@ impl<'a> Pipeline<'a> {
             let outcome = outcome_of_reply(&output.buffer.bytes[start_in_buffer..]);
             self.ended.push((command, outcome));
         }
-        if has_more == Some(true) || !self.burst.may_be_resent(queued.sequence) {
+        if has_more || !self.burst.may_be_resent(queued.sequence) {
             output.buffer.forbid_resending(start_in_buffer);
         }
         if let Some(byte) = self.sent_ahead.take() {
