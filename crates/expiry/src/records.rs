@@ -119,13 +119,22 @@ pub(super) fn later(Timestamp(time): Timestamp, by: Duration) -> Timestamp {
 /// Whether only a read can tell what is left of a stored copy, going by one clock.
 pub fn may_have_expired(copy: &Row, clock: Timestamp) -> bool {
     let has_passed = |lifetime: Lifetime| lifetime.until < Deadline::At(clock);
+    // Most deadlines begin with an end that is yet to come, and need not be decoded.
+    let is_ahead = |(_, stored): (_, Assignment)| {
+        let head = stored.value.strip_prefix(&[Lifetime::TAG]);
+        let head = head.and_then(|it| postcard::from_bytes::<(Timestamp, Deadline)>(it).ok());
+        head.is_some_and(|(_, until)| until.time() >= Some(clock))
+    };
     is_involved(copy)
-        && (copy.has_line(LAPSE) || Lifetime::all_dated_in(copy).any(|(_, it)| has_passed(it)))
+        && (copy.has_line(LAPSE)
+            || (!copy.assignments(DEADLINE).all(is_ahead)
+                && Lifetime::all_dated_in(copy).any(|(_, it)| has_passed(it))))
 }
 
 /// The part of a row that says that something has been hidden or destroyed. `None` if nothing has.
 pub fn shown_expiries(row: &Row) -> Option<Row> {
-    let marks = is_involved(row).then(|| row.only_fields([DESTROYED, LAPSE].into_iter()));
+    let marks = (row.last_field() >= Some(DESTROYED))
+        .then(|| row.only_fields([DESTROYED, LAPSE].into_iter()));
     marks.filter(|marks| marks.last_field().is_some())
 }
 
