@@ -126,6 +126,11 @@ impl Item {
         self.message.keys_asked()
     }
 
+    /// How many rows or deltas it carries.
+    pub fn rows(&self) -> usize {
+        self.message.keys_of_rows().len()
+    }
+
     /// Its encoded size.
     pub fn bytes(&self) -> usize {
         let mut bytes = Vec::new();

@@ -644,7 +644,13 @@ fn owners_that_are_late_are_sent_no_write_twice() {
     [b, c]
         .into_iter()
         .for_each(|owner| cluster.limp_disk(owner, steady(700)));
-    let sent = cluster.count(|item| item.carries_write());
+    let sent = std::rc::Rc::new(std::cell::Cell::new(0));
+    let deltas = sent.clone();
+    cluster.count(move |item| {
+        let carries_write = item.carries_write();
+        deltas.update(|sum| sum + if carries_write { item.rows() } else { 0 });
+        carries_write
+    });
     for number in 0..WRITES {
         cluster.begin(a, &cart(&number.to_string()), add("mug", 1));
         cluster.run_for(millis(2));
