@@ -81,6 +81,14 @@ tests:
       - { eval_time: 35m, expr: *firing, exp_samples: [] }
       - { eval_time: 60m, expr: *firing, exp_samples: [{ labels: '{alertname="CartwheelVolumesAwaited"}', value: 1 }] }
 
+  - name: a nightly backup, and then a night without
+    interval: 1m
+    input_series:
+      - { series: 'cartwheel_backup_age_seconds{instance="a"}', values: "0+60x1440 0+60x2400" }
+    promql_expr_test:
+      - { eval_time: 59h, expr: *firing, exp_samples: [] }
+      - { eval_time: 61h, expr: *firing, exp_samples: [{ labels: '{alertname="CartwheelBackupOld"}', value: 1 }] }
+
   - name: a long move is no fault until it stops
     interval: 1m
     input_series:

@@ -67,6 +67,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "no expired cart is destroyed until {{ $value }} old disks are back or given up" }
 
+      # For nightly backups. A node with no --backup-url has the metric only once it has been backed up.
+      - alert: CartwheelBackupOld
+        expr: cartwheel_backup_age_seconds > 36 * 3600
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has been in no complete backup for 36 hours" }
+
       # Replicas are promised to agree within two hours of healing. This leaves one in which to act. A node whose
       # partitions are moving is never settled, and in a large cluster some always are.
       - alert: CartwheelNotSettling

@@ -4,7 +4,8 @@
 //! 2. *Cut.* The node that leads has each raise a [`Barrier`], and then has them all lift it. Writes wait meanwhile, so the
 //!    command has no part in this. A node takes part only if it raised its barrier in time, and that still stood when told to lift.
 //!    Slow nodes go first, so that the others do not hold their writes while word travels to and from those.
-//! 3. *Copy.* Each node that took part moves its cut to its backup directory and checks it, at its own pace.
+//! 3. *Copy.* Each node that took part moves its cut to its backup directory and checks it, at its own pace. With a
+//!    [bucket](crate::bucket), it then moves the copy there.
 //!
 //! A node that takes no part makes no copy, and is to the backup as a disk that the power cut destroyed.
 
@@ -16,21 +17,24 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
-use cartwheel_protocol::Node;
+use cartwheel_protocol::{Node, Timestamp};
 use cartwheel_ring::NodeId;
-use cartwheel_runtime::{Barrier, PendingCut, Stopped, check_name};
+use cartwheel_runtime::{Barrier, PendingCut, Stopped, check_name, clock};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::Admin;
 use crate::api::{Accepted, Backup, Cut, Holdings, Prepared};
+use crate::bucket::Bucket;
 use crate::roll_call::Order;
 
 /// Holds the number of the backup's cut, which names a cluster that is restored from its copies.
 pub const BACKUP_ID_FILE: &str = "backup-id";
 /// Holds the same and a line end, so that damage to either shows. Earlier releases wrote none.
 pub const BACKUP_ID_CHECK_FILE: &str = "backup-id.check";
+/// Holds the time of the cut, in milliseconds since 1970. Earlier releases wrote none.
+pub const BACKUP_TIME_FILE: &str = "backup-time";
 /// Says which writes the copies of one backup hold together.
 pub const COVERAGE_FILE: &str = "coverage.txt";
 
@@ -65,7 +69,8 @@ pub(crate) struct Backups(VecDeque<(i64, Part)>);
 enum Part {
     Raised(Barrier, oneshot::Sender<String>),
     Lifted(oneshot::Sender<String>),
-    Named(Backup),
+    /// With the backup's name, and about when it was cut.
+    Named(Backup, String, Timestamp),
     Missed,
 }
 
@@ -76,7 +81,7 @@ impl Backups {
     }
 
     fn make_room(&mut self) -> bool {
-        let is_idle = |(_, part): &(_, Part)| !matches!(part, Part::Named(Backup::Running));
+        let is_idle = |(_, part): &(_, Part)| !matches!(part, Part::Named(Backup::Running, ..));
         if self.0.len() >= MOST_PARTS
             && let Some(oldest) = self.0.iter().position(is_idle)
         {
@@ -128,8 +133,17 @@ impl Admin {
             let names = own.filter_map(|it| it.file_name().into_string().ok());
             names.take(MOST_NAMES).collect()
         });
-        let names = timeout(LISTING_PATIENCE, list).await;
-        names.ok().and_then(Result::ok).unwrap_or_default()
+        let url = self.uploads.as_ref().map(|it| it.url.clone());
+        let uploaded = spawn_blocking(move || {
+            let names = url.and_then(|it| Bucket::open(&it).ok()?.folders(&[]).ok());
+            names.into_iter().flatten().rev().take(MOST_NAMES).collect()
+        });
+        let names = async |list| -> Vec<String> {
+            let names = timeout(LISTING_PATIENCE, list).await;
+            names.ok().and_then(Result::ok).unwrap_or_default()
+        };
+        let (own, uploaded) = tokio::join!(names(list), names(uploaded));
+        [own, uploaded].concat()
     }
 
     /// Has these members cut their disks as of one moment. The `slow` ones raise their barriers first.
@@ -218,10 +232,10 @@ impl Admin {
             return Backup::Failed { reason };
         }
         match self.backups.lock().unwrap().part_in(cut) {
-            Some(Part::Named(state)) => state.clone(),
+            Some(Part::Named(state, ..)) => state.clone(),
             Some(part @ Part::Lifted(_)) => {
-                if let Part::Lifted(naming) = std::mem::replace(part, Part::Named(Backup::Running))
-                {
+                let named = Part::Named(Backup::Running, name.clone(), clock::timestamp());
+                if let Part::Lifted(naming) = std::mem::replace(part, named) {
                     _ = naming.send(name);
                 }
                 Backup::Running
@@ -241,19 +255,26 @@ impl Admin {
         let failed = |error| Backup::Failed {
             reason: format!("{error:#}"),
         };
-        let state = self.copy(cut, pending, name).await.unwrap_or_else(failed);
+        let state = self
+            .clone()
+            .copy(cut, pending, name)
+            .await
+            .unwrap_or_else(failed);
         tracing::info!(cut, ?state, "backup finished");
-        if let Some(part) = self.backups.lock().unwrap().part_in(cut) {
-            *part = Part::Named(state);
+        match self.backups.lock().unwrap().part_in(cut) {
+            Some(Part::Named(old, ..)) => *old = state,
+            Some(part) => *part = Part::Named(state, String::new(), Timestamp(0)),
+            None => {}
         }
     }
 
     async fn copy(
-        &self,
+        self: Arc<Self>,
         number: i64,
         pending: PendingCut,
         name: oneshot::Receiver<String>,
     ) -> anyhow::Result<Backup> {
+        let time = clock::timestamp();
         let name = timeout(COPY_PATIENCE, name).await;
         let cut = (timeout(COPY_PATIENCE, pending).await)
             .context("its disk hangs")?
@@ -263,28 +284,49 @@ impl Admin {
         let copy = move || {
             let name = (name.ok().context("nobody asked for the copy in time")?.ok())
                 .context("it did not answer in time for the cut")?;
-            let path = std::path::absolute(backup_dir.join(name).join(node))?;
+            let path = std::path::absolute(backup_dir.join(&name).join(node))?;
             let fill = |draft: &Path| {
                 cut.move_to(draft)?;
                 // Damage that the scrub has yet to find is copied with the rest.
                 cartwheel_storage::verify(draft).context("the copy is not sound")?;
+                write_note(draft, BACKUP_TIME_FILE, &time.0.to_string())?;
                 write_note(draft, BACKUP_ID_CHECK_FILE, &format!("{number:x}\n"))?;
                 Ok(write_note(draft, BACKUP_ID_FILE, &format!("{number:x}"))?)
             };
             let shown = path.display().to_string();
             create_whole(&path, fill).with_context(|| format!("cannot write {shown}"))?;
-            Ok(Backup::Saved { path: shown })
+            let sent = (self.uploads.as_ref()).map(|it| it.send(&path, &name));
+            let path = sent.transpose()?.unwrap_or(shown);
+            Ok(Backup::Saved { path })
         };
         spawn_blocking(copy).await?
     }
 
     /// Puts the text into this node's copy of the cut, if it has made one.
-    pub(crate) async fn note_coverage(&self, cut: i64, text: String) -> Accepted {
-        let copy = match self.backups.lock().unwrap().part_in(cut) {
-            Some(Part::Named(Backup::Saved { path })) => path.clone(),
+    pub(crate) async fn note_coverage(
+        self: &Arc<Self>,
+        cut: i64,
+        text: String,
+        is_complete: bool,
+    ) -> Accepted {
+        let (copy, name, time) = match self.backups.lock().unwrap().part_in(cut) {
+            Some(Part::Named(Backup::Saved { path }, name, time)) => {
+                (path.clone(), name.clone(), *time)
+            }
             _ => return Accepted { accepted: false },
         };
-        let write = spawn_blocking(move || write_note(Path::new(&copy), COVERAGE_FILE, &text));
+        let admin = self.clone();
+        let write = spawn_blocking(move || {
+            if is_complete {
+                admin.last_backup.note(time);
+            }
+            match &admin.uploads {
+                Some(it) => {
+                    Bucket::open(&it.url)?.write(&[&name, &it.node, COVERAGE_FILE], text.into())
+                }
+                None => Ok(write_note(Path::new(&copy), COVERAGE_FILE, &text)?),
+            }
+        });
         Accepted {
             accepted: matches!(timeout(COVERAGE_PATIENCE, write).await, Ok(Ok(Ok(())))),
         }

@@ -6,6 +6,7 @@
 pub mod api;
 mod backup;
 mod bad_sectors;
+pub mod bucket;
 mod dashboard;
 mod datacenters;
 mod dismissals;
@@ -24,6 +25,7 @@ mod roll_call;
 mod saving;
 mod stopping;
 mod upgrade;
+mod uploads;
 mod volumes;
 
 use std::path::{Path, PathBuf};
@@ -40,7 +42,8 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub use backup::{
-    BACKUP_ID_CHECK_FILE, BACKUP_ID_FILE, COVERAGE_FILE, check_backup_name, create_whole,
+    BACKUP_ID_CHECK_FILE, BACKUP_ID_FILE, BACKUP_TIME_FILE, COVERAGE_FILE, check_backup_name,
+    create_whole,
 };
 
 #[derive(Debug, Clone, clap::Args)]
@@ -50,6 +53,11 @@ pub struct Options {
     /// Where `cartwheel backup` puts this node's copies [default: backups, in the data directory]
     #[arg(long, value_name = "DIR")]
     pub backup_dir: Option<PathBuf>,
+    // Gains backups that outlive the machine, with nothing to copy by hand. Off because it needs a bucket. Turn it on in
+    // production. See journal/backups-in-buckets.md.
+    /// Move each copy from there to s3://BUCKET/PATH or file:///PATH, sending only what is new. S3's settings are the usual AWS_ variables
+    #[arg(long, value_name = "URL", value_parser = bucket::parse_url)]
+    pub backup_url: Option<url::Url>,
     /// For how long a few sectors must fail to be read before the node does without them, if the other owners vote
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     pub bad_sector_after: u64,
@@ -67,6 +75,8 @@ struct Admin {
     dropped_log_lines: ErrorCounter,
     data_dir: PathBuf,
     backup_dir: PathBuf,
+    uploads: Option<uploads::Uploads>,
+    last_backup: uploads::LastBackup,
     allow_faults: bool,
     started: Instant,
     started_at: SystemTime,
@@ -93,6 +103,14 @@ pub fn start(
 ) -> OpenApiRouter {
     let admin = Arc::new(Admin {
         name: name.into(),
+        uploads: options.backup_url.map(|url| uploads::Uploads {
+            url,
+            cluster: handle.cluster().full_name(),
+            node: name.into(),
+            partitions: handle.cluster().partitions as u16,
+            turn: Mutex::default(),
+        }),
+        last_backup: uploads::LastBackup::in_directory(data_dir),
         handle,
         clients,
         dropped_log_lines,

@@ -82,6 +82,7 @@ async fn make_page(admin: Arc<Admin>) -> Result<String, Problem> {
         page.messages(&messages_sent);
         page.peers(&admin);
         page.disk(&admin);
+        page.backup(&admin);
         page.process(&admin);
         page.text
     })
@@ -269,6 +270,15 @@ impl Page {
             self.with(&[(label, value)], tally.total_micros as f64 / 1e6);
             self.name = format!("{name}_count");
             self.with(&[(label, value)], tally.count);
+        }
+    }
+
+    fn backup(&mut self, admin: &Admin) {
+        let uptime = admin.uploads.as_ref().map(|_| admin.started.elapsed());
+        if let Some(age) = admin.last_backup.age().or(uptime) {
+            let help = "Since the last complete backup with a copy of this node. With none, it is absent, or with --backup-url the uptime";
+            self.gauge("cartwheel_backup_age_seconds", help)
+                .is(age.as_secs());
         }
     }
 

@@ -136,13 +136,22 @@ pub(crate) async fn back_up(
     Ok(Json(admin.call_roll(order).await?.into()))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Verdict {
+    /// It has every write that was not degraded, and so counts as the last backup.
+    #[param(nullable = false)]
+    complete: Option<bool>,
+}
+
 /// Have every member put a statement of what a backup holds into its copy
 #[utoipa::path(put, path = "/v1/admin/backups/{name}/coverage", tag = "admin",
-    params(("name" = String, Path), Occasion), request_body(content = String, content_type = "text/plain"),
+    params(("name" = String, Path), Occasion, Verdict), request_body(content = String, content_type = "text/plain"),
     responses((status = 200, description = "Who has done so", body = Outcomes<Accepted>), Problem))]
 pub(crate) async fn note_coverage(
     State(admin): State<Arc<Admin>>,
     Query(Occasion { cut }): Query<Occasion>,
+    Query(Verdict { complete }): Query<Verdict>,
     text: String,
 ) -> Result<Json<Outcomes<Accepted>>, Problem> {
     if text.is_empty() {
@@ -153,7 +162,11 @@ pub(crate) async fn note_coverage(
     }
     Ok(Json(
         admin
-            .call_roll(Order::NoteCoverage { cut, text })
+            .call_roll(Order::NoteCoverage {
+                cut,
+                text,
+                is_complete: complete == Some(true),
+            })
             .await?
             .into(),
     ))

@@ -40,12 +40,28 @@ pub(crate) enum Order {
     Votes,
     Duties,
     Release,
-    Raise { level: u8 },
+    Raise {
+        level: u8,
+    },
     PrepareBackup,
-    RaiseBarrier { cut: i64, life: Duration },
-    LiftBarrier { cut: i64, late: Vec<NodeId> },
-    Backup { cut: i64, name: String },
-    NoteCoverage { cut: i64, text: String },
+    RaiseBarrier {
+        cut: i64,
+        life: Duration,
+    },
+    LiftBarrier {
+        cut: i64,
+        late: Vec<NodeId>,
+    },
+    Backup {
+        cut: i64,
+        name: String,
+    },
+    NoteCoverage {
+        cut: i64,
+        text: String,
+        #[serde(default)]
+        is_complete: bool,
+    },
     SaveMembers,
 }
 
@@ -291,7 +307,11 @@ impl Admin {
             }
             Order::LiftBarrier { cut, late } => to_raw_value(&self.lift_barrier(cut, &late)),
             Order::Backup { cut, name } => to_raw_value(&self.back_up(cut, name)),
-            Order::NoteCoverage { cut, text } => to_raw_value(&self.note_coverage(cut, text).await),
+            Order::NoteCoverage {
+                cut,
+                text,
+                is_complete,
+            } => to_raw_value(&self.note_coverage(cut, text, is_complete).await),
         };
         Ok(Some(reply.expect("replies are plain data")))
     }

@@ -8,8 +8,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use cartwheel_admin::api::{self, Outcomes, Prepared};
+use cartwheel_admin::bucket::{Bucket, is_url};
 use cartwheel_admin::{
-    BACKUP_ID_CHECK_FILE, BACKUP_ID_FILE, COVERAGE_FILE, check_backup_name, create_whole,
+    BACKUP_ID_CHECK_FILE, BACKUP_ID_FILE, BACKUP_TIME_FILE, COVERAGE_FILE, check_backup_name,
+    create_whole,
 };
 use cartwheel_runtime::succession;
 use cartwheel_storage::{copy_synced, mark_restored, restored_as};
@@ -31,7 +33,7 @@ const UNCOUNTED_FILE: &str = "uncounted";
 
 #[derive(clap::Args)]
 pub struct Backup {
-    /// A new name, such as today's date. Each node writes NAME/NODE in its --backup-dir
+    /// A new name, such as today's date. Each node writes NAME/NODE in its --backup-dir, or under its --backup-url
     name: String,
     #[command(flatten)]
     connection: Connection,
@@ -52,7 +54,16 @@ impl Backup {
         }
         let coverage = Coverage::of(&witnesses, &shape);
         let statement = coverage.describe();
-        let path = format!("/v1/admin/backups/{name}/coverage?cut={cut}");
+        let is_complete = coverage.covers != Covers::SomeWrites;
+        let path = format!("/v1/admin/backups/{name}/coverage?cut={cut}&complete={is_complete}");
+        let is_on_its_machine =
+            |it: &api::Backup| matches!(it, api::Backup::Saved { path } if !is_url(path.as_ref()));
+        let are_on_machines = copies.values().any(is_on_its_machine);
+        let heading = if are_on_machines {
+            "BACKUP, ON ITS OWN MACHINE"
+        } else {
+            "BACKUP"
+        };
         let noted = client.send::<Outcomes<api::Accepted>>("PUT", &path, &[], statement.as_bytes());
 
         self.connection
@@ -64,21 +75,23 @@ impl Backup {
                         unreachable!("every copy was waited for")
                     }
                 });
-                say!(
-                    "{}\n\n{statement}",
-                    table(["NODE", "BACKUP, ON ITS OWN MACHINE"], rows)
-                );
+                say!("{}\n\n{statement}", table(["NODE", heading], rows));
             });
         if !noted.is_ok_and(|noted| noted.nodes.iter().any(|said| said.outcome.accepted)) {
             eprintln!("No copy has recorded what the backup holds, so keep this output with them.");
         }
         ensure!(
-            coverage.covers != Covers::SomeWrites,
+            is_complete,
             "the backup is incomplete. Keep it until you have a better one, and take another under a new name once the nodes named are up and have caught up"
         );
-        eprintln!(
-            "\nCopy these directories off their machines, and keep the cluster file with them."
-        );
+        match are_on_machines {
+            true => eprintln!(
+                "\nCopy these directories off their machines, and keep the cluster file with them."
+            ),
+            false => eprintln!(
+                "\nKeep the cluster file safe too, since no backup can be restored without it."
+            ),
+        }
         Ok(())
     }
 }
@@ -187,7 +200,7 @@ fn make_copies(
 
 #[derive(clap::Args)]
 pub struct Restore {
-    /// One node's backup: the directory NAME/NODE. It is only read
+    /// One node's backup: the directory NAME/NODE, or URL/NAME/NODE in an object store. It is only read
     backup: PathBuf,
     /// The data directory to make. It must be missing or empty
     #[arg(long, value_name = "DIR")]
@@ -215,28 +228,43 @@ pub struct Restore {
 
 impl Restore {
     pub fn run(self) -> Result<()> {
+        if !is_url(&self.backup) {
+            return self.restore(&self.backup, |draft| Ok(copy_synced(&self.backup, draft)?));
+        }
+        let (bucket, [name, node]) = Bucket::above(&self.backup)?;
+        let manifest = bucket.manifest(&name, &node)?;
+        let address = self.backup.display();
+        let manifest = manifest.with_context(|| {
+            format!("{address} is not a finished backup of one node; give URL/NAME/NODE")
+        })?;
+        let notes = tempfile::TempDir::with_prefix("cartwheel-backup-")?;
+        bucket.fetch_notes(&name, &manifest, notes.path())?;
+        self.restore(notes.path(), |draft| bucket.fetch(&name, &manifest, draft))
+    }
+
+    /// `copy` has at least the files at the top of the backup, and `fetch` makes a directory with all of it.
+    fn restore(&self, copy: &Path, fetch: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
         let (backup, data_dir) = (self.backup.display(), self.data_dir.display());
-        let is_whole = self
-            .backup
+        let is_whole = copy
             .extension()
             .is_none_or(|extension| extension != "partial");
         ensure!(
-            is_whole && self.backup.join("identity").is_file(),
+            is_whole && copy.join("identity").is_file(),
             "{backup} is not a finished backup of one node; give the directory that is named after the node"
         );
-        let is_uncounted = !self.same_cluster && self.backup.join(UNCOUNTED_FILE).try_exists()?;
+        let is_uncounted = !self.same_cluster && copy.join(UNCOUNTED_FILE).try_exists()?;
         ensure!(
             !is_uncounted || self.salvage,
             "the backup did not count the copy {backup}, which may have been made too late. Leave it out, and remove its node \
              from the restored cluster. To use it all the same, and risk guests' carts that were merged meanwhile, add --salvage"
         );
-        cartwheel_storage::check_format(&self.backup)?;
+        cartwheel_storage::check_format(copy)?;
         let name = (!self.same_cluster)
-            .then(|| self.name_of_new_cluster())
+            .then(|| self.name_of_new_cluster(copy))
             .transpose()?;
         let mut damage = None;
         let fill = |draft: &Path| {
-            copy_synced(&self.backup, draft)?;
+            fetch(draft)?;
             damage = cartwheel_storage::verify(draft).err();
             if let Some(damage) = &damage {
                 ensure!(
@@ -248,6 +276,7 @@ impl Restore {
             for file in [
                 BACKUP_ID_FILE,
                 BACKUP_ID_CHECK_FILE,
+                BACKUP_TIME_FILE,
                 COVERAGE_FILE,
                 UNCOUNTED_FILE,
             ] {
@@ -272,7 +301,7 @@ impl Restore {
             None if is_uncounted => {
                 "The backup did not count this copy, so it may lack writes that it claims.".into()
             }
-            None => fs::read_to_string(self.backup.join(COVERAGE_FILE)).unwrap_or_else(unknown),
+            None => fs::read_to_string(copy.join(COVERAGE_FILE)).unwrap_or_else(unknown),
         };
         say!("{statement}\n");
         match name {
@@ -290,14 +319,14 @@ impl Restore {
         Ok(())
     }
 
-    fn name_of_new_cluster(&self) -> Result<String> {
-        let id_file = self.backup.join(BACKUP_ID_FILE);
+    fn name_of_new_cluster(&self, copy: &Path) -> Result<String> {
+        let id_file = copy.join(BACKUP_ID_FILE);
         let name = match (self.name.clone(), fs::read_to_string(&id_file)) {
             (Some(name), _) => name,
             // A plain copy of a data directory has no id.
             (None, Err(error)) if error.kind() == ErrorKind::NotFound => {
                 ensure!(
-                    !self.backup.join(COVERAGE_FILE).try_exists()?,
+                    !copy.join(COVERAGE_FILE).try_exists()?,
                     "{} is missing, so this node would not join the backup's others. Copy that file from any of them",
                     id_file.display()
                 );
@@ -305,7 +334,7 @@ impl Restore {
             }
             (None, id) => {
                 let id = id.with_context(|| format!("cannot read {}", id_file.display()))?;
-                let check_file = self.backup.join(BACKUP_ID_CHECK_FILE);
+                let check_file = copy.join(BACKUP_ID_CHECK_FILE);
                 ensure!(
                     !check_file.try_exists()?
                         || fs::read(&check_file)? == format!("{id}\n").as_bytes(),
@@ -319,7 +348,7 @@ impl Restore {
         cartwheel_runtime::check_name("the new cluster's name", &name)
             .map_err(anyhow::Error::msg)?;
         ensure!(
-            restored_as(&self.backup).as_ref() != Some(&name),
+            restored_as(copy).as_ref() != Some(&name),
             "the backup is of a cluster that was itself restored as {name}; choose another name with --as"
         );
         Ok(name)

@@ -3,6 +3,7 @@
 mod backup;
 mod backup_cut;
 mod backup_in_outage;
+mod buckets;
 mod commands;
 mod dashboard;
 mod datacenters;

@@ -119,15 +119,18 @@ impl Export {
             "an export from a cluster to this file was interrupted; name another file, or delete {}",
             progress.display()
         );
+        let scratch = std::path::absolute(partial)?.with_file_name("");
         let (file, mut records) = (create_private(partial)?, 0);
         let mut write = || -> Result<bool> {
             file.set_len(0)?;
             let mut lines = BufWriter::new(&file);
-            let may_lack_writes = self.disks.read(self.cluster.allow_unsettled, |record| {
-                records += 1;
-                serde_json::to_writer(&mut lines, &record)?;
-                Ok(lines.write_all(b"\n")?)
-            })?;
+            let may_lack_writes =
+                self.disks
+                    .read(&scratch, self.cluster.allow_unsettled, |record| {
+                        records += 1;
+                        serde_json::to_writer(&mut lines, &record)?;
+                        Ok(lines.write_all(b"\n")?)
+                    })?;
             lines.flush().and_then(|()| file.sync_all())?;
             Ok(may_lack_writes)
         };

@@ -5,7 +5,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use cartwheel_admin::{BACKUP_ID_FILE, COVERAGE_FILE};
+use cartwheel_admin::{BACKUP_ID_FILE, BACKUP_TIME_FILE, COVERAGE_FILE};
+use cartwheel_protocol::Timestamp;
 use cartwheel_storage::StoppedDisk;
 
 use super::first_formats::FirstFormats;
@@ -13,8 +14,8 @@ use super::first_formats::FirstFormats;
 /// As in `MACHINE/NAME/NODE`.
 const DEEPEST: usize = 3;
 
-/// Gives at least one.
-pub fn open(given: &[PathBuf]) -> Result<Vec<StoppedDisk>> {
+/// Gives at least one, and the time of their backup if they say.
+pub fn open(given: &[PathBuf]) -> Result<(Vec<StoppedDisk>, Option<Timestamp>)> {
     let mut paths = BTreeSet::new();
     for folder in given {
         let found =
@@ -41,6 +42,12 @@ pub fn open(given: &[PathBuf]) -> Result<Vec<StoppedDisk>> {
         .iter()
         .for_each(|statement| eprintln!("{statement}"));
 
+    // One machine's clock may have been ahead.
+    let time = said_in(BACKUP_TIME_FILE)
+        .iter()
+        .filter_map(|it| it.parse().ok())
+        .min();
+
     _ = rlimit::increase_nofile_limit(u64::MAX);
     let mut disks = BTreeMap::<String, (&Path, StoppedDisk)>::new();
     for path in &paths {
@@ -66,7 +73,8 @@ pub fn open(given: &[PathBuf]) -> Result<Vec<StoppedDisk>> {
             );
         }
     }
-    Ok(disks.into_values().map(|(_, disk)| disk).collect())
+    let disks = disks.into_values().map(|(_, disk)| disk);
+    Ok((disks.collect(), time.map(Timestamp)))
 }
 
 fn find(folder: &Path, depth: usize) -> std::io::Result<Vec<PathBuf>> {

@@ -4,15 +4,17 @@
 //! in the `first_formats`.
 
 mod directories;
+mod fetching;
 mod first_formats;
 mod rows;
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use cartwheel_admin::bucket::is_url;
 use cartwheel_api::http::Cart;
 use cartwheel_disk::Disk;
 use cartwheel_protocol::{Shown, StoppedCluster, Timestamp};
@@ -29,10 +31,10 @@ use crate::text::warn;
 #[derive(clap::Args)]
 #[command(next_help_heading = "With no cluster")]
 pub struct FromDisks {
-    /// Read a backup, or stopped nodes' data directories. Give a folder that has them all, or repeat this for each
+    /// Read a backup, or stopped nodes' data directories. Give a folder that has them all, repeat this for each, or give URL/NAME in an object store
     #[arg(long, value_name = "DIR")]
     from_backup: Vec<PathBuf>,
-    /// Only this key. It may be repeated
+    /// Only this key, as it was at the backup's time. It may be repeated
     #[arg(long, requires = "from_backup")]
     key: Vec<OsString>,
     /// Only the keys that begin so. It may be repeated
@@ -46,12 +48,33 @@ impl FromDisks {
     }
 
     /// Gives `each` the record of every chosen key that shows something. Says whether some member's writes may be lacking.
+    /// Copies from an object store are kept in the folder `scratch` meanwhile.
     pub fn read(
         &self,
+        scratch: &Path,
         may_lack_members: bool,
         mut each: impl FnMut(Record) -> Result<()>,
     ) -> Result<bool> {
-        let opened = directories::open(&self.from_backup)?;
+        let has_only_keys = self.prefix.is_empty() && !self.key.is_empty();
+        let fetched = match &self.from_backup[..] {
+            [address] if is_url(address) => {
+                let keys = self.key.iter().flat_map(|it| {
+                    [Space::Cart, Space::Object].map(|space| Key::new(space, it.as_bytes()))
+                });
+                let keys = keys.collect::<Result<Vec<_>, _>>()?;
+                Some(fetching::fetch(
+                    address,
+                    has_only_keys.then_some(&keys),
+                    scratch,
+                )?)
+            }
+            _ => None,
+        };
+        let folders = fetched.as_ref().map(|it| vec![it.folder.path().to_owned()]);
+        let (opened, time) = directories::open(folders.as_ref().unwrap_or(&self.from_backup))?;
+        let only = fetched.as_ref().and_then(|it| it.partitions.as_ref());
+        let is_needed = |member: &String| fetched.iter().all(|it| !it.needless.contains(member));
+        let needed = |members: Vec<String>| members.into_iter().filter(is_needed).collect();
         let disks = Vec::from_iter(opened.iter().map(|disk| disk as &dyn Disk));
         let mut unseen = self.key.clone();
         let mut give = |key: &Key, contents: Contents| {
@@ -65,8 +88,8 @@ impl FromDisks {
         let cannot_read = |key: &Key| format!("cannot read {}", name_of(key));
         let lacks_members;
         if let Some(mut cluster) = FirstFormats::of(opened[0].format, &disks)? {
-            lacks_members = check_members(cluster.members()?, &opened, may_lack_members)?;
-            for_each_row("Exporting", &opened, |entry, copies| {
+            lacks_members = check_members(needed(cluster.members()?), &opened, may_lack_members)?;
+            for_each_row("Exporting", &opened, only, |entry, copies| {
                 let key = FirstFormats::key_of(entry)?;
                 if !self.wants(&key) {
                     return Ok(());
@@ -80,9 +103,11 @@ impl FromDisks {
             })?;
         } else {
             let mut cluster = StoppedCluster::new(&disks)?;
-            lacks_members = check_members(cluster.members()?, &opened, may_lack_members)?;
-            let now = cartwheel_runtime::clock::timestamp();
-            for_each_row("Exporting", &opened, |entry, copies| {
+            lacks_members = check_members(needed(cluster.members()?), &opened, may_lack_members)?;
+            let now = time
+                .filter(|_| has_only_keys)
+                .unwrap_or_else(cartwheel_runtime::clock::timestamp);
+            for_each_row("Exporting", &opened, only, |entry, copies| {
                 let Some(key) = StoppedCluster::key_of(copies)?.filter(|key| self.wants(key))
                 else {
                     return Ok(());

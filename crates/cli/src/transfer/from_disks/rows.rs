@@ -19,20 +19,28 @@ const BATCH_BYTES: usize = 64 << 10;
 /// Each is the place of a disk, and the value of the entry there.
 pub type Copies = [(usize, Bytes)];
 
-/// Gives `each` the key of every row's entry, in order.
+/// Gives `each` the key of every row's entry, in order. It goes through `only` those partitions, if any are given.
 pub fn for_each_row(
     activity: &'static str,
     disks: &[StoppedDisk],
+    only: Option<&BTreeSet<u16>>,
     mut each: impl FnMut(&[u8], &Copies) -> Result<()>,
 ) -> Result<()> {
     let (mut gauge, mut rows) = (Gauge::new(activity)?, 0u64);
     let partitions = count_partitions(disks)?;
     let mut waiting = BTreeMap::<Vec<u8>, Vec<_>>::new();
+    let start_of = |partition: u16| [&[ROWS][..], &partition.to_be_bytes()].concat();
+    let starts = only.map_or(vec![vec![ROWS]], |it| {
+        it.iter().copied().map(start_of).collect()
+    });
     // Where the scan of each disk goes on. No disk has another row before the first of these.
-    let mut cursors = BTreeSet::from_iter((0..disks.len()).map(|place| (vec![ROWS], place)));
+    let mut cursors = BTreeSet::from_iter(
+        (0..disks.len()).flat_map(|place| starts.iter().map(move |it| (it.clone(), place))),
+    );
     while let Some((from, place)) = cursors.pop_first() {
         let mut bytes = 0;
-        let scanned = disks[place].scan(&from, &[ROWS + 1], &mut |entry, value| {
+        let until = only.map_or(vec![ROWS + 1], |_| start_of(partition_of(&from) as u16 + 1));
+        let scanned = disks[place].scan(&from, &until, &mut |entry, value| {
             if bytes >= BATCH_BYTES {
                 cursors.insert((entry.to_vec(), place));
                 return ControlFlow::Break(());
