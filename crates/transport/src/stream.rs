@@ -456,7 +456,8 @@ async fn serve(
     let _counted = surroundings.control.share(Gauge::Connections, 1);
     socket.set_nodelay(true)?;
     if records.channel == Channel::Foreground {
-        SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES)?;
+        // Sandboxed kernels may lack it, and a link works without.
+        _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
     }
     let (reading, writing) = socket.split();
     let (session, mut reader) = (

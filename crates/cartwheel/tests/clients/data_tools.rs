@@ -35,7 +35,7 @@ fn a_file_that_cannot_mean_what_it_says_changes_nothing() -> Result<()> {
     let cluster = one_node(&[])?;
     let mut redis = redis(&cluster)?;
     redis.call("HSET ada pen 1")?;
-    let wrong: [(&[u8], _); 9] = [
+    let wrong: [(&[u8], _); 10] = [
         (
             br#"{"cart":"ada","fields":{"mug":"2"},"expires_at":4000000000}"#,
             "milliseconds",
@@ -61,6 +61,7 @@ fn a_file_that_cannot_mean_what_it_says_changes_nothing() -> Result<()> {
             "expected a string",
         ),
         (b"{\"cart\":\"ada\",\"string\":\"caf\xe9\"}", "UTF-8"),
+        (b"REDIS0011\xfa\x09redis-ver", "a dump of Redis"),
         (br#"["ada",null,{},{},null,null]"#, "one JSON object"),
         (b"{\n\"cart\":\"ada\"}", "several lines"),
     ];

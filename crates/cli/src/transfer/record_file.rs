@@ -83,6 +83,10 @@ impl RecordFile {
 }
 
 fn parse(line: &[u8]) -> Result<Record> {
+    ensure!(
+        !line.starts_with(b"REDIS0"),
+        "this is a dump of Redis: start a Redis on it, and import from there"
+    );
     let line = str::from_utf8(line).context("the file must be saved as UTF-8")?;
     match serde_json::from_str(line) {
         _ if !line.trim_start().starts_with('{') => {
