@@ -67,7 +67,7 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "no expired cart is destroyed until {{ $value }} old disks are back or given up" }
 
-      # For nightly backups. A node with no --backup-url has the metric only once it has been backed up.
+      # For nightly backups. Drop it if you take none with `cartwheel backup`.
       - alert: CartwheelBackupOld
         expr: cartwheel_backup_age_seconds > 36 * 3600
         labels: { severity: ticket }

@@ -274,12 +274,10 @@ impl Page {
     }
 
     fn backup(&mut self, admin: &Admin) {
-        let uptime = admin.uploads.as_ref().map(|_| admin.started.elapsed());
-        if let Some(age) = admin.last_backup.age().or(uptime) {
-            let help = "Since the last complete backup with a copy of this node. With none, it is absent, or with --backup-url the uptime";
-            self.gauge("cartwheel_backup_age_seconds", help)
-                .is(age.as_secs());
-        }
+        let age = admin.last_backup.age().unwrap_or(admin.started.elapsed());
+        let help = "Since the last complete backup with a copy of this node. With none, its uptime";
+        self.gauge("cartwheel_backup_age_seconds", help)
+            .is(age.as_secs());
     }
 
     fn clients(&mut self, admin: &Admin) {
