@@ -72,6 +72,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Finding held writes](finding-held-writes.md): how a reader learns of every holder after restarts, old disks and slow links, and the one case that is left.
 - [What a backup covers](backup-coverage.md): a backup counts the nodes that may have let it down, where it used to fail if there were any.
 - [A backup is a power cut](backup-cut.md): one barrier in the disk's writer replaced the holds for merges and handoffs, which could not cover a shop's own moves.
+- [Backups in a bucket](backups-in-buckets.md): chunks named by their hashes, so that each backup sends only what is new.
 - [Exporting from disks](export-from-disks.md): carts come out of a backup, or out of formats 1 and 2, with no cluster.
 - [Absent disks](absent-volumes.md) are records in the member list, which any node closes on evidence, and an operator without it.
 - [Restoring a backup](restoring.md): a restore makes a new cluster, after a drill took over production's node names.
