@@ -10,7 +10,7 @@
 //!
 //! When it ends, this node has everything that the source had on disk as it first answered, which earns a cursor. Rows only grow, so
 //! writes that arrive meanwhile do no harm, and every row that is fetched is progress that stays. A node with no rows asks for one
-//! stretch after another, so they come in the disk's order. If they are many, a [shipment](super::shipment) brings most of them first.
+//! stretch after another, so they come in the disk's order. If they are many, a [shipment] brings most of them first.
 
 use std::collections::{BTreeMap, VecDeque};
 
