@@ -39,7 +39,7 @@ Counts are from the test of costs, for all six nodes together.
 The figures before are the old ceilings, less their 5% of slack. `HINCRBY`'s encodes fell because a load now names the digest of the home's whole copy. A replica that has the same makes no report.
 
 Times are single runs of three real nodes at 10,000 adds a second, on a machine that was several times overloaded. Saving and confirming fell from about 13% of the profile to 6%.
-An add went from 135 to 118 µs between two builds that differed mainly in this. Trust the shares more than the times.
+An add took 135 µs in a build without shipments and 118 in one with them. Those were a few other commits apart, so trust the shares more than the times.
 
 Two smaller changes followed, which were not timed apart. Their shares of the profile before them were:
 
@@ -50,7 +50,7 @@ Two smaller changes followed, which were not timed apart. Their shares of the pr
 
 ## What was not built
 
-The roofline for numbering, saving and confirming is about 2.5 µs an add. They take about 15% of a profile that is still flat, so they are several times above it.
+The roofline for numbering, saving and confirming is about 2.5 µs an add, by reasoning alone. They take about 15% of a profile that is still flat, so they are several times above it.
 
 - **Calls in place of a node's four items to itself for each write.** The other three are now paid for each shipment. Routing all of them is about 1.5% of an add. The queue also keeps a decline behind its request, for nothing.
 - **One errand for a turn's writes.** Offers, declines and turns would all need places too. Choosing homes is under 2% of an add.
@@ -62,7 +62,10 @@ The rest is in rows: the home walks its copy to number, stamp and check each wri
 
 - That the messages were most of the cost. Nine tenths of them went, and a tenth of the allocations.
 - That a node's count of parked requests could stay one for each message. It stands for writes, so it counts loads, and so does the backlog that closes the door in an overload.
+- That stories which count messages would stay as strict. One that forbids resends passed with its planted bug, and now counts deltas.
 
 ## Tests
 
 `lots.rs` counts messages on both sides of a cut, and has a cold row in a shipment, with a planted bug. `a_renewal_that_is_turned_back_leaves_the_rest_of_its_shipment_alone` splits one by a refusal.
+
+Six real nodes took 128,000 `HINCRBY`s beside release 0.3.0, through a cut, through `upgrade finish`, and through another cut. Every sum and total was right.
