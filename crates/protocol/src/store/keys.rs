@@ -4,7 +4,7 @@
 //! the others are dropped and a new generation begins. That approximates least-recently-used with no list to keep in
 //! order, and the shards keep each sweep and each rehash short.
 //!
-//! A short row is decoded about as fast as a decoded copy is fetched from main memory. So only the last few thousand stay decoded.
+//! A decoded row is several times as large, so only the latest stay so, in a further quarter of the memory.
 
 use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
@@ -21,11 +21,10 @@ use crate::Map;
 const SHARDS: usize = 256;
 /// What a slot costs beyond its bytes: its place in a half-full map, and what its allocation is rounded up by.
 const OVERHEAD: usize = 144;
-const MAX_DECODED: usize = 2048;
 /// So many are let go together, so that their fetches from main memory overlap.
 const LET_GO_AT_ONCE: usize = 32;
-/// Of those rows when encoded.
-const MAX_DECODED_BYTES: usize = 16 << 20;
+/// The decoded rows of the requests under way need about this much.
+const LEAST_DECODED_BYTES: usize = 2 << 20;
 
 /// A longer row gets a buffer of its own.
 const MAX_SCRATCH_BYTES: usize = 1 << 20;
@@ -71,6 +70,10 @@ impl Slot {
         self.decoded.as_ref().expect("it has just been decoded")
     }
 
+    pub(super) fn decoded(&self) -> Option<&Row> {
+        self.decoded.as_deref()
+    }
+
     pub fn digest(&self) -> Digest {
         self.digest
     }
@@ -96,6 +99,11 @@ impl Slot {
 
     fn is_current(&self, epoch: u32) -> bool {
         !self.stored.is_empty() || self.epoch == epoch
+    }
+
+    /// About what its row takes when decoded. It seldom rises, and then doubles.
+    fn decoded_cost(&self) -> usize {
+        2 * self.cost().next_power_of_two()
     }
 
     fn cost(&self) -> usize {
@@ -148,6 +156,7 @@ pub(super) struct Keys {
     /// The slots that have been decoded, oldest first, each with what is counted for it.
     decoded: VecDeque<(RowId, usize)>,
     decoded_bytes: usize,
+    most_decoded_bytes: usize,
     /// Where rows are encoded.
     scratch: Vec<u8>,
     /// It rises when rows have been [unloaded](super::unloading), and earlier slots without a row are then no good.
@@ -164,6 +173,7 @@ impl Keys {
             bytes_per_half: bytes / shards / 2,
             decoded: VecDeque::new(),
             decoded_bytes: 0,
+            most_decoded_bytes: LEAST_DECODED_BYTES.max(bytes / 4),
             scratch: Vec::new(),
             epoch: 0,
             hits: 0,
@@ -219,10 +229,7 @@ impl Keys {
             }
         });
         let slot = slot.or_default();
-        let counted = slot
-            .decoded
-            .as_ref()
-            .map(|_| slot.cost().next_power_of_two());
+        let counted = slot.decoded.as_ref().map(|_| slot.decoded_cost());
         let length = entry.stored.len();
         if !(length..=2 * length).contains(&slot.stored.capacity()) {
             // A row that has grown is likely to again.
@@ -237,10 +244,7 @@ impl Keys {
         slot.stored.extend_from_slice(entry.stored);
         (slot.start, slot.digest, slot.decoded) = (entry.start, entry.digest, decoded);
         (slot.generation, slot.epoch) = (shard.generation, self.epoch);
-        let to_count = slot
-            .decoded
-            .as_ref()
-            .map(|_| slot.cost().next_power_of_two());
+        let to_count = slot.decoded.as_ref().map(|_| slot.decoded_cost());
         shard.young_bytes += slot.cost();
         shard.sweep_beyond(self.bytes_per_half);
         if let Some(bytes) = to_count.filter(|_| to_count > counted) {
@@ -251,7 +255,7 @@ impl Keys {
     fn decode(&mut self, id: RowId) -> Result<(), Malformed> {
         if let Some(slot) = self.peek_mut(id).filter(|it| it.decoded.is_none()) {
             slot.decoded = Some(Arc::new(Row::decode(slot.bytes())?));
-            let counted = slot.cost().next_power_of_two();
+            let counted = slot.decoded_cost();
             self.count_decoded(id, counted);
         }
         Ok(())
@@ -259,9 +263,7 @@ impl Keys {
 
     fn count_decoded(&mut self, id: RowId, bytes: usize) {
         self.decoded_bytes += bytes;
-        let is_over =
-            |it: &Self| it.decoded.len() >= MAX_DECODED || it.decoded_bytes > MAX_DECODED_BYTES;
-        while is_over(self) && !self.decoded.is_empty() {
+        while self.decoded_bytes > self.most_decoded_bytes && !self.decoded.is_empty() {
             let rows: [_; LET_GO_AT_ONCE] = std::array::from_fn(|_| {
                 let (oldest, counted) = self.decoded.pop_front()?;
                 self.decoded_bytes -= counted;
@@ -467,16 +469,14 @@ mod tests {
 
     #[test]
     fn few_rows_stay_decoded_however_they_grow() {
-        let (mut keys, row) = (Keys::new(1 << 30), Arc::new(Row::default()));
-        for (count, bytes) in [(3 * MAX_DECODED, 10), (100, 10), (100, 1 << 20)] {
+        let (mut keys, row) = (Keys::new(256 << 20), Arc::new(Row::default()));
+        for (count, bytes) in [(200_000, 10), (100, 10), (100, 1 << 20)] {
             for number in 0..count {
                 keys.put(id(number), &entry(&vec![0; bytes]), Some(row.clone()));
             }
             let slots = keys.shards.iter().flat_map(|shard| shard.slots.values());
-            let decoded = Vec::from_iter(slots.filter(|it| it.decoded.is_some()).map(Slot::cost));
-            assert!(
-                decoded.len() <= MAX_DECODED && decoded.iter().sum::<usize>() <= MAX_DECODED_BYTES
-            );
+            let decoded = slots.filter(|it| it.decoded.is_some());
+            assert!(decoded.map(Slot::decoded_cost).sum::<usize>() <= 64 << 20);
             assert!(keys.peek(id(count - 1)).unwrap().decoded.is_some());
         }
     }
