@@ -70,10 +70,6 @@ impl Slot {
         self.decoded.as_ref().expect("it has just been decoded")
     }
 
-    pub(super) fn decoded(&self) -> Option<&Row> {
-        self.decoded.as_deref()
-    }
-
     pub fn digest(&self) -> Digest {
         self.digest
     }

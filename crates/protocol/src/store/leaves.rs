@@ -178,11 +178,6 @@ impl MerkleTrees {
         self.trees[partition.index()].rows
     }
 
-    /// Those of the branch that has a position.
-    pub fn rows_near(&self, partition: Partition, position: u32) -> u32 {
-        self.trees[partition.index()].branch(position).1.rows
-    }
-
     /// The digest and number of the rows in a stretch, unless it cuts through a leaf that has rows.
     pub fn sum(&self, partition: Partition, stretch: HashRange) -> Option<(Digest, u64)> {
         let tree = &self.trees[partition.index()];

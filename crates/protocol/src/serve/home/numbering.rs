@@ -204,10 +204,6 @@ impl Numbering {
 
     /// With no witness it draws actors that are used only now, and so need none.
     fn number(&mut self, turn: &mut Turn, askers: Vec<Asker>, witness: Option<NodeId>) {
-        let keys = askers
-            .iter()
-            .filter_map(|it| Some(&self.asks.get(it)?.number.key));
-        turn.store.warm(keys, crate::store::Use::Rows);
         let known = Vec::from_iter(
             askers
                 .into_iter()

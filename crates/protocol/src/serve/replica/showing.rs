@@ -10,7 +10,7 @@ use crate::serve::holdings::Holdings;
 use crate::serve::items::{Copies, Tenure};
 use crate::serve::read::receipts::MAX_FETCHED;
 use crate::serve::{Answers, Asked, Question, Reply, Shared, ToReplica, Turn, Vote};
-use crate::store::{Page, PageStart, Parcel, StoreUnavailable, Use, read_all};
+use crate::store::{Page, PageStart, Parcel, StoreUnavailable, read_all};
 
 /// A larger copy would delay the other keys of its question.
 const MOST_BYTES_AMONG_MANY: usize = 16 << 10;
@@ -58,7 +58,6 @@ fn answers(
         vote.released_in = vote.released_in.max(holdings.released_in(partition));
     }
     let shows = vote.readiness > Readiness::WriteOnly || !matches!(question.copies, Copies::Fit);
-    (turn.store).warm(question.keys.iter().map(|it| &it.key), Use::Digests);
     let (mut pages, mut left_out) = (Vec::new(), Vec::new());
     let (mut must_wait, mut outcome) = (false, Ok(()));
     for (place, asked) in (0..=u8::MAX).zip(&question.keys).filter(|_| shows) {

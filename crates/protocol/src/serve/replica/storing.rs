@@ -46,8 +46,6 @@ impl Replica {
         }
         let (clock, mut refusals) = (turn.time().time, Vec::new());
         let mut merged = SmallVec::<[Merged; 1]>::new();
-        let keys = loads.iter().map(|it| &it.delta.parcel.key);
-        turn.store.warm(keys, crate::store::Use::Merges);
         loads.retain(|load| {
             let partition = turn.partition_of(&load.delta.parcel.key);
             let remark = match self.merge(turn, terms, (load, partition), clock) {
