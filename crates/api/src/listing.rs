@@ -23,6 +23,8 @@ pub const MAX_COUNT: usize = 1000;
 const ENOUGH_NAME_BYTES: usize = 64 << 10;
 /// Each request covers at most this many times as many partitions as the one before.
 const WIDENING: usize = 8;
+/// A replica ends its answer after some thousand deleted keys. A page that is still short asks again so often.
+const FURTHER_REQUESTS: usize = 3;
 /// How many keys whose copies differ are read at once.
 const READS_AT_ONCE: usize = 16;
 /// There is no quorum for a moment whenever the ring changes, and stock clients give up a scan at its first error.
@@ -82,7 +84,7 @@ impl<M: ReplyMemory + Sync> Lister<'_, M> {
         0..self.store.handle.cluster().partitions as u16
     }
 
-    /// Looks at about `count` rows of these partitions, from `cursor` on. A page may be empty and yet not the last.
+    /// Finds about `count` keys in these partitions, from `cursor` on. A page may be empty and yet not the last.
     pub async fn page(
         &self,
         partitions: Range<u16>,
@@ -119,7 +121,8 @@ impl<M: ReplyMemory + Sync> Lister<'_, M> {
         );
         let start = cursor.max(Place::start_of(Partition(partitions.start)));
         let (mut from, mut width, mut listed) = (start, 1, Vec::<ListedKey>::new());
-        let (mut full_requests_left, mut is_degraded) = (count.div_ceil(List::MAX_LIMIT), false);
+        let (mut full_requests_left, mut is_degraded) =
+            (count.div_ceil(List::MAX_LIMIT) + FURTHER_REQUESTS, false);
         let name_bytes =
             |listed: &[ListedKey]| listed.iter().map(|it| it.key.name().len()).sum::<usize>();
         while from < end

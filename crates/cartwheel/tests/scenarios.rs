@@ -72,7 +72,9 @@ fn carts_that_were_loaded_in_bulk_are_served_through_a_kill_and_a_salvage() {
 
 #[test]
 fn a_node_that_was_loaded_in_bulk_comes_back_on_an_old_disk_and_an_empty_one() {
-    run("at-size --keys 50000 --memory-mib 0 --links none --parts old-disk,empty-disk --rate 100");
+    run(
+        "at-size --keys 50000 --memory-mib 0 --links none --parts old-disk,empty-disk,join --rate 100",
+    );
 }
 
 #[test]

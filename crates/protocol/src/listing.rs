@@ -42,7 +42,7 @@ pub struct List {
     pub from: Place,
     /// The page ends before this partition, or sooner.
     pub until: Partition,
-    /// About how many rows to look at, those of deleted keys included. A long name or a large row counts as several.
+    /// About how many rows to look at, besides up to 2,048 of deleted keys. A long name or a large row counts as several.
     pub limit: usize,
     /// Refuse rather than give a degraded answer.
     pub strict: bool,

@@ -9,7 +9,7 @@ mod fate;
 #[cfg(test)]
 mod model;
 #[cfg(test)]
-mod stories;
+pub(super) mod stories;
 
 use std::ops::ControlFlow;
 use std::time::Duration;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use cartwheel_disk::{Disk, DiskError, Edit, TryError, Visitor};
+use cartwheel_disk::{Disk, DiskError, Edit, Fill, TryError, Visitor};
 use cartwheel_ring::{ClusterHasher, Layout};
 
 use super::{Commit, Store};
@@ -28,6 +28,16 @@ impl Disk for Memory {
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), DiskError> {
         let entries = self.0.lock().unwrap();
         _ = (entries.range(from.to_vec()..until.to_vec())).try_for_each(|(key, it)| visit(key, it));
+        Ok(())
+    }
+
+    fn fill(&self, fill: &Fill) -> Result<(), DiskError> {
+        let notes = fill.notes.iter().map(|key| (*key, &[][..]));
+        for (key, value) in fill.entries.iter().copied().chain(notes) {
+            if (fill.is_wanted)() {
+                (self.entries().entry(key.into())).or_insert(Bytes::copy_from_slice(value));
+            }
+        }
         Ok(())
     }
 

@@ -10,6 +10,9 @@
 //! The rows are in no [log of changes](super::changes), so that no peer reads them all again. Earlier cursors in the partition are
 //! therefore no good, and their peers compare trees instead.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;

@@ -26,12 +26,12 @@ const KEYS_PER_PARTITION: u64 = 1_200_000;
 /// Seconds of load before the node is killed.
 const BEFORE: u64 = 10;
 const BRIEFLY: u64 = 10;
-const REFILL_BYTES_PER_SECOND: f64 = 50e6;
+const REFILL_BYTES_PER_SECOND: f64 = 60e6;
 
 #[derive(clap::Args)]
 #[group(id = "at-size")]
 pub struct Args {
-    /// On each node. Leave 800 bytes of disk free for each. A partition gets 1.2 million or more
+    /// On each node. Leave 800 bytes of disk free for each. A partition gets 1.2 million or more, if that leaves two
     #[arg(long, value_delimiter = ',', default_value = "3000000,30000000")]
     keys: Vec<u64>,
     /// Operations a second for each node
@@ -44,7 +44,7 @@ pub struct Args {
         long,
         value_enum,
         value_delimiter = ',',
-        default_value = "kill,sources-restart,away,old-disk,empty-disk"
+        default_value = "kill,sources-restart,away,old-disk,empty-disk,join"
     )]
     parts: Vec<Part>,
     /// Keep the filled disks here, or use those that an earlier run left
@@ -70,6 +70,8 @@ enum Part {
     OldDisk,
     /// It comes back with nothing
     EmptyDisk,
+    /// It stays, and a new node beside it takes half of its partitions. The two share their memory
+    Join,
 }
 
 /// The disks of one size.
@@ -91,7 +93,9 @@ pub fn run(args: &Args) -> Result<Findings> {
         "Catching up in {} MiB of memory, under {} operations a second a node",
         args.memory.memory_mib, args.rate
     ));
-    let mut spec = args.stage.spec(&[], 1, 0)?;
+    let mut spec = args
+        .stage
+        .spec(&[], 1, args.parts.contains(&Part::Join).into())?;
     for disks in &sizes {
         spec.init_args.retain(|it| !it.starts_with("--partitions"));
         (spec.init_args).push(format!("--partitions={}", disks.partitions));
@@ -109,7 +113,7 @@ pub fn run(args: &Args) -> Result<Findings> {
 
 impl Disks {
     fn make(keys: u64, seed: u32, folder: &Path) -> Result<Self> {
-        let partitions = 1 << (keys / KEYS_PER_PARTITION).clamp(1, SLOTS.into()).ilog2();
+        let partitions = 1 << (keys / KEYS_PER_PARTITION).clamp(2, SLOTS.into()).ilog2();
         let carts = Carts::numbering(keys, seed.into(), partitions)?;
         let [whole, lacking] =
             ["whole", "lacking"].map(|name| folder.join(format!("{name}-{keys}-{seed}")));
@@ -135,6 +139,8 @@ struct Return {
     /// As the load began, as the node was killed, as it was started, and once all had settled.
     samples: [Sample; 4],
     written_bytes: f64,
+    /// The share of the partitions that it owns.
+    share: f64,
     most_resident_bytes: f64,
 }
 
@@ -146,7 +152,9 @@ impl Part {
             Self::Kill | Self::SourcesRestart => (BRIEFLY.min(args.away), 20),
             Self::Away => (args.away, args.away / 2 + 10),
             Self::OldDisk => (0, 20 + disks.keys / 1_000_000),
-            Self::EmptyDisk => (0, 10 + (1.5 * bytes / REFILL_BYTES_PER_SECOND) as u64),
+            Self::EmptyDisk | Self::Join => {
+                (0, 10 + (1.5 * bytes / REFILL_BYTES_PER_SECOND) as u64)
+            }
         };
         let load = Load::from_flags(&format!(
             "--seed {} --carts {} --rate {} --seconds {} --warm-up 0",
@@ -190,14 +198,16 @@ impl Part {
         end_load: impl FnOnce(),
     ) -> Result<Return> {
         let (mut others, mut watch) = (cluster.names(), Watch::default());
-        let name = &others.pop().expect("there are three nodes");
-        let data_dir = cluster.node(name).data_dir.clone();
+        let mut name = others.pop().expect("there are three nodes");
+        let data_dir = cluster.node(&name).data_dir.clone();
         let mut sample = |cluster: &Cluster| watch.sample(cluster, began.elapsed().as_secs_f64());
 
         let at_first = sample(cluster);
         sleep_until(began + Duration::from_secs(BEFORE));
         let when_killed = sample(cluster);
-        cluster.kill(name)?;
+        if self != Self::Join {
+            cluster.kill(&name)?;
+        }
         sleep_until(began + Duration::from_secs(BEFORE + away));
         match self {
             Self::Kill | Self::Away => image::evict(&data_dir)?,
@@ -208,17 +218,25 @@ impl Part {
                 cluster.restart_all(&others)?;
             }
             Self::OldDisk => image::install(&disks.lacking, &data_dir)?,
-            Self::EmptyDisk => cluster.wipe(name)?,
+            Self::EmptyDisk => cluster.wipe(&name)?,
+            Self::Join => {}
         }
 
         let when_started = sample(cluster);
-        let (started, mut client) = (Instant::now(), cluster.client(name));
-        cluster.restart(name)?;
-        let [first_votes, votes] = [disks.partitions - 1, 0].map(|most| {
+        let started = Instant::now();
+        match self {
+            Self::Join => name = cluster.join(&cluster.node(&name).dc.clone())?,
+            _ => cluster.restart(&name)?,
+        }
+        let (name, mut client) = (&name, cluster.client(&name));
+        let [first_votes, votes] = [false, true].map(|wants_all| {
             cluster.wait_for("votes", |_| {
                 let owned = client.metric("cartwheel_owned_partitions", &[])?;
                 let behind = client.metric("cartwheel_catching_up_partitions", &[])?;
-                ensure!(owned > 0.0 && behind <= most.into(), "it is catching up");
+                ensure!(
+                    behind < owned && (behind == 0.0 || !wants_all),
+                    "it is catching up"
+                );
                 Ok(started.elapsed().as_secs_f64())
             })
         });
@@ -231,6 +249,7 @@ impl Part {
             all_settled: started.elapsed().as_secs_f64(),
             samples: [at_first, when_killed, when_started, sample(cluster)],
             written_bytes: site::written_bytes(cluster, name)?,
+            share: client.metric("cartwheel_owned_partitions", &[])? / f64::from(disks.partitions),
             most_resident_bytes: resident?.into_iter().fold(0.0, f64::max),
         })
     }
@@ -261,15 +280,21 @@ impl Part {
                 let what = "**An old disk**: rows that all nodes read for each that it fetched";
                 at_most(what, grown(ROWS_SCANNED, &[]) / fetched, 200.0, "");
             }
-            Self::EmptyDisk => {
+            Self::EmptyDisk | Self::Join => {
+                let bytes = bytes * outcome.share;
                 let usual = when_killed.since(at_first, SENT_BYTES, &[BACKGROUND]) / BEFORE as f64;
                 let sent = grown(SENT_BYTES, &[BACKGROUND]);
-                let what = "**An empty disk**: bytes written, over those of the data on disk";
-                at_most(what, outcome.written_bytes / bytes, 3.0, "");
+                let part = if self == Self::Join {
+                    "A join"
+                } else {
+                    "An empty disk"
+                };
+                let what = format!("**{part}**: bytes written, over those of the data on disk");
+                at_most(&what, outcome.written_bytes / bytes, 1.5, "");
                 at_most(
                     "Background bytes that all nodes sent",
                     sent / bytes,
-                    1.2,
+                    1.1,
                     "",
                 );
                 let rate = bytes / outcome.votes;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cartwheel_checker::{OperationId, Read, Request};
 use cartwheel_protocol::{List, Listed, Place, RENEWAL_GRACE, Refusal};
 use cartwheel_ring::{Key, Partition, Space};
 use cartwheel_sim::{
@@ -310,20 +311,35 @@ fn a_nearly_empty_cluster_with_the_most_partitions_is_listed_in_sixteen_round_tr
 }
 
 #[test]
-fn a_replica_looks_at_no_more_rows_than_the_limit_even_if_all_are_deleted() {
+fn a_replica_looks_at_no_more_rows_than_the_limit_and_passes_over_a_bounded_number_of_deleted() {
     let key = cart("k");
     let (mut cluster, [a, ..]) = nine(&key);
-    for key in (0..100).map(|number| beside(&key, number)) {
-        cluster.save(a, &key, add("mug", 1));
-        empty(&mut cluster, a, &key);
-    }
-    cluster.run_for(seconds(1));
-    let rows_scanned = |cluster: &Cluster| cluster.node(a).unwrap().counters().rows_scanned;
-    let before = rows_scanned(&cluster);
-    let page = page_of_carts(&mut cluster, a, Place::default(), 10).unwrap();
-    assert!(page.keys.is_empty() && page.next < end(&cluster));
-    // The eleventh row tells where the next page begins.
-    assert_eq!(rows_scanned(&cluster) - before, 11);
+    let keys = Vec::from_iter((0..2200).map(|number| beside(&key, number)));
+    let all = |cluster: &mut Cluster, begin: &dyn Fn(&mut Cluster, usize) -> OperationId| {
+        let begun = Vec::from_iter((0..keys.len()).map(|it| begin(cluster, it)));
+        begun.iter().for_each(|it| _ = cluster.wait(*it));
+        cluster.run_for(seconds(1));
+        begun
+    };
+    let first_page = |cluster: &mut Cluster| {
+        let rows_scanned = |cluster: &Cluster| cluster.node(a).unwrap().counters().rows_scanned;
+        let before = rows_scanned(cluster);
+        let page = page_of_carts(cluster, a, Place::default(), 10).unwrap();
+        assert!(page.next < end(cluster));
+        (page.keys.len(), rows_scanned(cluster) - before)
+    };
+    // One more row tells where the next page begins.
+    all(&mut cluster, &|it, at| {
+        it.begin(a, &keys[at], add("mug", 1))
+    });
+    assert_eq!(first_page(&mut cluster), (10, 11));
+    let reads = all(&mut cluster, &|it, at| {
+        it.submit(a, &keys[at], Request::Read(Read::default()))
+    });
+    all(&mut cluster, &|it, at| {
+        it.begin(a, &keys[at], remove(reads[at], "mug"))
+    });
+    assert_eq!(first_page(&mut cluster), (0, 2049));
     cluster.finish();
 }
 

@@ -17,6 +17,9 @@ use crate::{List, Place, may_have_expired};
 /// A row counts once toward the limit, and once more for each so many bytes of its name and of its contents.
 const NAME_BYTES_A_ROW: usize = 64;
 const CONTENT_BYTES_A_ROW: usize = 1024;
+/// The row of a deleted key is passed over unread, and does not count. An answer ends after so many, and a partition counts as some.
+const MOST_PASSED: usize = 2048;
+const PASSED_A_SEEK: usize = 4;
 
 pub(super) fn list(
     turn: &mut Turn,
@@ -76,6 +79,7 @@ fn collect_keys(
 ) -> Result<KeysHeld, StoreUnavailable> {
     let now = turn.own_clock().max(turn.agreement.time);
     let mut rows_left = usize::from(request.limit).clamp(1, List::MAX_LIMIT);
+    let mut passed = 0;
     let (mut held, mut all_scanned) = (
         KeysHeld {
             readiness: vote.readiness,
@@ -85,7 +89,7 @@ fn collect_keys(
     );
     for &partition in partitions {
         let start = request.from.max(Place::start_of(partition));
-        if rows_left == 0 || !holds_in(turn, partition, request, vote) {
+        if rows_left == 0 || passed >= MOST_PASSED || !holds_in(turn, partition, request, vote) {
             held.rest = Some(start);
             break;
         }
@@ -94,15 +98,22 @@ fn collect_keys(
             continue;
         }
         let mut last_position = None;
+        passed += PASSED_A_SEEK;
         let scanned = turn
             .store
             .scan_with_unsynced(partition, start.position(), |row| {
                 // A cursor cannot point between two keys that share a position.
-                if rows_left == 0 && last_position != Some(row.position) {
+                if (rows_left == 0 || passed >= MOST_PASSED + PASSED_A_SEEK)
+                    && last_position != Some(row.position)
+                {
                     held.rest = Some(Place::new(partition, row.position));
                     return ControlFlow::Break(());
                 }
                 last_position = Some(row.position);
+                if !row.key.has_name() {
+                    passed += 1;
+                    return ControlFlow::Continue(());
+                }
                 let cost = 1
                     + row.key.name().len() / NAME_BYTES_A_ROW
                     + row.encoded.len() / CONTENT_BYTES_A_ROW;
