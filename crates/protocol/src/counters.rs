@@ -140,6 +140,8 @@ counters! {
     single_use_actors,
     /// Merges that found two writes under the same dots, and kept both. Some machines have been put back to memory snapshots
     dot_collisions,
+    /// Peers' cursors that showed this node's log of changes to have lost its end, as after a revert
+    log_forks,
     /// Sets and puts that such a revert may have lost, and that there was no room to keep until that was known
     stranded_edits_dropped,
     /// Retries that took over the dots of an earlier attempt

@@ -65,6 +65,13 @@ pub(super) struct Testimony {
 }
 
 impl Testimony {
+    /// Its tree differs wherever it is behind, so a walk for this purpose is left until it has caught up.
+    fn puts_off_walk(&self, purpose: Purpose) -> bool {
+        matches!(purpose, Purpose::Cursor | Purpose::Settling)
+            && self.state.is_owner
+            && !self.state.is_open_to_rows()
+    }
+
     pub fn is_of_guide(&self) -> bool {
         self.previous_owners != PreviousOwners::Unknown
     }
@@ -362,9 +369,7 @@ impl Syncs {
                     self.settled.push(synced)
                 }
                 Purpose::Cursor if has_cursor => {}
-                // Its tree differs wherever it is behind, so a walk is left until it has caught up.
-                Purpose::Cursor | Purpose::Settling
-                    if !has_cursor && theirs.is_owner && !is_fit(theirs) => {}
+                _ if !has_cursor && synced.testimony.puts_off_walk(purpose) => {}
                 Purpose::Repair if root == sent || root == Print::EMPTY => {}
                 Purpose::Repair if !is_fit(theirs) || !is_fit(own) => {}
                 _ => {
@@ -439,12 +444,14 @@ impl Syncs {
             let Synced {
                 peer, partition, ..
             } = job.synced;
-            if local.store.cursor(peer, partition).is_none() {
+            let has_cursor = local.store.cursor(peer, partition).is_some();
+            if !has_cursor && !job.synced.testimony.puts_off_walk(job.purpose) {
                 self.walk(local, job);
                 continue;
             }
             self.close(local, peer, job.purpose);
-            self.end(local, job, pulls.has_pulled(peer, order, partition));
+            let has_pulled = has_cursor && pulls.has_pulled(peer, order, partition);
+            self.end(local, job, has_pulled);
         }
     }
 

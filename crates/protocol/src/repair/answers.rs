@@ -33,6 +33,8 @@ pub(super) fn news(turn: &mut Turn, puller: NodeId, pull: &Pull) -> Result<News,
     let (store, partitions) = (&mut *turn.store, turn.layout.partitions);
     let are_known = read_all(pull.cursors.iter().map(|(it, _)| store.has_commit(*it)))?;
     let (mut since, mut unknown) = (vec![u64::MAX; partitions.into()], Vec::new());
+    // These are in the log, so they are no sign that it has forked.
+    let mut outdated = Vec::new();
     for ((commit, steps), is_known) in pull.cursors.iter().zip(are_known) {
         let named = steps.partitions().take_while(|it| it.0 < partitions);
         let is_good = |it: &Partition| is_known && !store.is_unlogged_after(*it, *commit);
@@ -43,9 +45,14 @@ pub(super) fn news(turn: &mut Turn, puller: NodeId, pull: &Pull) -> Result<News,
                 false => bad.push(partition),
             }
         }
-        unknown.extend((!is_known || !bad.is_empty()).then(|| (*commit, Steps::to(&bad))));
+        if !is_known {
+            unknown.push((*commit, Steps::to(&bad)));
+        } else if !bad.is_empty() {
+            outdated.push((*commit, Steps::to(&bad)));
+        }
     }
     note_forks(store, puller, &unknown)?;
+    unknown.append(&mut outdated);
     let oldest = since.iter().copied().min().unwrap_or(u64::MAX);
     let (mut rows, mut of_hints) = (Map::<RowId, Digest>::default(), Vec::new());
     let (mut through, mut read) = (store.head(), 0);

@@ -138,6 +138,7 @@ impl Reverts {
             self.prove(turn, drawn);
         }
         for (peer, fork) in std::mem::take(&mut turn.store.stranded.forks) {
+            turn.counters.log_forks += 1;
             match fork {
                 Fork::Reverted => is_reverted = true,
                 Fork::RevertedEarlier => self.prove(turn, turn.store.stranded.drawn_earlier),

@@ -83,6 +83,17 @@ fn an_empty_disk_is_refilled_by_the_table_and_no_peer_reads_those_rows_again() {
     assert!(counted(&cluster, A, |it| it.keys_pulled) - pulled < ROWS as u64 / 10);
 }
 
+/// Its peers' cursors are in its log, though they are no good any more.
+#[test]
+fn a_disk_that_is_refilled_among_writes_does_not_seem_to_have_been_put_back() {
+    let (mut cluster, keys) = filled();
+    cluster.wipe(C);
+    cluster.start(C);
+    write_until(&mut cluster, &keys, votes(C));
+    assert_has_all(&mut cluster, C, &keys);
+    assert_eq!(counted(&cluster, C, |it| it.log_forks), 0);
+}
+
 #[test]
 fn a_joiner_keeps_the_writes_that_it_stores_among_the_rows_of_a_shipment() {
     let (mut cluster, keys) = filled();
