@@ -51,8 +51,9 @@ A new search knows every order of two sides' adds, sets, removals and checkouts,
 | Both sides, with renewals, against one Redis | 120,000 | not counted | 0 |
 | Links that change with each request | 600,000 | not counted | 0 |
 | Nine real processes, with retries, `HDEL`, checkouts and merges | 600 | 1 | 0 |
+| The same, with the deadline given on one side of the cut | 600 | 36 | 0 |
 
-The late one had a merge on each side, whose claims passed for twins. That is mended.
+The late one had a merge on each side, whose claims passed for twins. That was changed, and the run not repeated. Those of the 36 that were read had removals on both sides, one of which knew of no deadline.
 
 **A sequence** is the chain with what it lacked: a deadline lists the count of traces and the shadows that it knew, so no link from before it counts. One home's traces need no counter.
 A step on every cart would also cover both sides' removals there. It would cost a row of about 150 bytes some 45 for each, and a sweep.
@@ -61,6 +62,7 @@ A step on every cart would also cover both sides' removals there. It would cost 
 
 - A trace is 2 bytes in the row for each home, and no message. Once a second home has removed a line, the two counters take 3 bytes each.
 - A step is about 45 bytes, until the next renewal. A replica that knows more than the home costs the write a second round, only if the cart has a deadline.
+- The home's part was 0.6% of all nodes' CPU on the holiday workload, and 1.1% on the shop's, in one profile each.
 - A deadline lists its traces, and a mark of 11 bytes.
 - A home whose copy is cold uses another actor, which costs that row 11 bytes.
 
@@ -72,7 +74,7 @@ A removal at level 12 leaves no trace. So only a deadline with the mark is uphel
 
 - **That a line which only guarded steps have ended was there until then.** The other side may have removed another attempt's copy of it, and a row forgets that two dead dots were twins. So a step has one byte of each line's hash, and lasts for nothing beside a concurrent step on the same line.
 - **That a step's guards hold from any earlier point.** One that had missed a removal from before that point may have left the removed line.
-- **That only contexts repeat traces.** So did merges, lapses and offers, without the sets and checkouts that they stood for. The home now takes them out of every delta. That also took out a sweep's ends of steps, and a cart was never swept.
+- **That only contexts repeat traces.** So did merges, lapses and offers, without the sets and checkouts that they stood for. The entry now takes them out of every delta. When the home did, it also took out the ends of steps that a review had added, and a Redis connection then waited for a write that no read could show.
 - **That a listed shadow means an emptying from before the deadline.** A clear repeats a checkout's shadows without its record. The deadline's read then showed a sold line, and 6 of 220,000 histories lost an add. CI's 2,000 seeds had none.
 - **That a superseded line is a witness.** A request that removes a line and sets it again looked like a set, and lost that value if the other side had removed the rest. It now ends shadows.
 
