@@ -124,6 +124,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Redis pipelines](redis-pipelines.md): commands run concurrently and stay in order for each key, and a queue beat futures by about a fifth.
 - [Stock Redis clients](stock-clients.md): pinging before giving out the cluster's map cut failover to about a second.
 - [A cut-off side fails one check, and goes on selling](failing-over.md): a check for balancers, stale reads by prefix, and how a proxy is known.
+- [Seconds behind](seconds-behind.md): a node counts from when it last had all that a source had, since the log has no times.
 - [Commands are timed at the door](timing-commands.md): what clients wait for, with their time in the socket.
 - [A checkout with a context takes whole lines, or their older units](buying-what-was-seen.md).
 - [A second port for cluster clients](cluster-port.md): one `MOVED` there announces a change of the map, and no plain client meets it.

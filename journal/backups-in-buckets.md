@@ -32,6 +32,6 @@ Nine nodes had 60,000 carts of 500 bytes, and a folder for a bucket. The first b
 
 - The lock file gains some 50 packages, among them an HTTP client.
 - Each backup reads and hashes all of the node's files, and neither that nor the upload is paced. A table that compaction has rewritten is sent again.
-- `export --key` fetches its owners' copies whole, and then reads their logs. At a terabyte a node it should read tables by range.
+- `export --key` fetches its owners' copies whole, and then reads their logs, so here it reads over half of the backup's size in all. At a terabyte a node it should read tables by range.
 - A chunk that is there already is trusted, so damage in the bucket passes to later backups. Only `restore` and `export` find it.
 - No command lists or deletes backups, and a retired node's chunks stay.
