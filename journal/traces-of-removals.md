@@ -63,6 +63,7 @@ A step on every cart would also cover both sides' removals there. It would cost 
 - A trace is 2 bytes in the row for each home, and no message. Once a second home has removed a line, the two counters take 3 bytes each.
 - A step is about 45 bytes, until the next renewal. A replica that knows more than the home costs the write a second round, only if the cart has a deadline.
 - The home's part was 0.6% of all nodes' CPU on the holiday workload, and 1.1% on the shop's, in one profile each.
+- In a cart with a deadline, an add decoded 41 rows where it had decoded 28, a set 58 and a removal 62, at `1a89d7cd`. Each record holds rows, and every check decodes them anew.
 - A deadline lists its traces, and a mark of 11 bytes.
 - A home whose copy is cold uses another actor, which costs that row 11 bytes.
 
