@@ -111,6 +111,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ## The disk
 
+- [One slot for each key in use](slots.md): rows stay decoded, and reach their batch with no allocation. Fetching slots ahead gained nothing.
+- [A long value is logged as a patch](patches-in-the-log.md): an add to 5,000 lines logs 12 KB where it logged 304, but still walks the whole row.
 - [The storage engine](storage-engine.md): RocksDB behind our own log takes under half the CPU of plain RocksDB, and a third of fjall's, to rewrite a row.
 - [Disk damage](disk-damage.md): a node rebuilds its database from every block that is still readable.
 - [Data larger than memory](larger-than-memory.md): 20 GB on a node with 2 GiB showed two faults, both caused by the number of rows.

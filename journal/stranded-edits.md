@@ -49,4 +49,4 @@ The planted bug `a-delta-is-stranded-by-another-field` went, since its story's t
 
 ## On real processes
 
-Two nodes of three were put back together, memory and log, 0.9 s after their snapshots. They saved a set over HTTP and an `HSET` under the dots of removed lines, and were killed and started before the heal. Both lines were kept. That was before proofs named actors.
+Two nodes of three were put back together, memory and log, 0.9 s after their snapshots. They saved a set over HTTP and an `HSET` under the dots of removed lines, and were killed and started before the heal. Both lines were kept, as they were with no restart.
