@@ -35,7 +35,7 @@ A hot cart has few lines, but many concurrent sets, each with a label, a run and
 
 ## What each change gained
 
-These are instructions for one call, by Callgrind, over about 270 recorded merges of the holiday mix and 400 of the shop's. Times on this machine varied by half, so we went by counts.
+These are instructions for one call, by Callgrind, over about 270 recorded merges of each workload. Times on this machine varied by half, so we went by counts.
 The first three changes were first counted together, but they mostly serve different calls.
 
 | Change | Call | Holiday mix | Shop | 5,000 lines |
@@ -43,7 +43,7 @@ The first three changes were first counted together, but they mostly serve diffe
 | Merging in place, and thinning only what changed | A store's merge | 42,700 to 16,400 | 9,800 to 6,300 | 1,593,000 to 35,000 |
 | | `merge`, with its copy | 22,000 to 11,700 | 6,900 to 4,200 | 981,000 to 663,000 |
 | | `covers` | 7,600 to 3,500 | 1,500 to 800 | 665,000 to 950 |
-| Sorting dead spans, in place of merging a row for each | `killing` | 77,900 to 3,700 | 11,300 to 900 | 11.4 million to under 1 |
+| Sorting dead spans, in place of merging a row for each | `killing` | 77,900 to 3,700 | 11,300 to 900 | 11,360,000 to 870,000 |
 | Long numbers eight bytes at a time, and stamps as plain words | `decode` | 24,900 to 24,100 | 5,200 to 5,100 | No gain |
 | | `encode` | 13,600 to 12,500 | 3,000 to 2,800 | No gain |
 | A context in one pass | `Context::of` | 6,800 to 3,800 | 3,400 to 2,200 | No gain |
@@ -74,9 +74,9 @@ In one profile after these changes, `causal` still took 27% of the holiday mix: 
 
 - That the numbers' codec was slow. Reading eight bytes at once gained 3%. The cost is spread over every pass.
 - That a large `SmallVec` is free. It is copied whole as it is returned, which was an eighth of the instructions of a small decode.
-- That a key's space is known before its name. A nameless key counts as a cart's, and for half an hour a nameless delete left an object's values on disk. A story of erasure caught it.
+- That a key's space is known before its name. A nameless key counts as a cart's, and for 23 minutes a nameless delete left an object's values on disk. A story of erasure caught it.
 
 ## Checks
 
 `a_merge_takes_the_further_state_of_each_dot` holds the merge to a model with an entry for each dot. `to_absorb_a_delta_is_to_merge_it_and_tidy_the_whole_row` covers the thinning.
-The old crate was also linked beside the new one. They gave the same bytes for about 18,000 recorded merges, and for 750,000 random ones with collisions, aliases, burials and damaged encodings. The last build ran 200,000 of those.
+The old crate was also linked beside the new one. They gave the same bytes for about 12,000 recorded merges, and for 750,000 random ones with collisions, aliases, burials and damaged encodings. The last build ran 200,000 of those.
