@@ -27,28 +27,37 @@ A salvage cannot tell an ingested table's age. So a table leaves out any gap in 
 
 `bench/scenario at-size --keys 5000000 --parts empty-disk --memory-mib 0`: 619 MB in four partitions, and one core a node. The machine had a load average of 60 to 100, so trust counts more than times.
 
-| Build | Operations a second a node | MB/s | Its CPU-seconds | Written, over the data | Sent |
-|---|--:|--:|--:|--:|--:|
-| Row by row | 100 | 6 | 62 | 5.3 | 1.31 |
-| Shipments, five runs | 100 | 14 to 20 | 17 to 21 | 1.04 | 0.88 |
-| Shipments | 10 | 32 | 15 | 1.01 | 0.86 |
-| Target | 11,667 | 60 | | 1.5 | 1.1 |
+| Build | Operations a second a node | MB/s | Its CPU-seconds | Written, over the data | Sent | Rows that all scanned | Worst read p99, ms |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Row by row | 100 | 6 | 62 | 5.3 | 1.31 | 6.8 million | 94 |
+| Shipments, five runs | 100 | 14 to 20 | 17 to 21 | 1.04 | 0.88 | 1.7 to 2.9 million | 70 to 131 |
+| The same | 3,000 | 8 | 37 | 1.72 | 1.07 | 15 million | 721 |
+| And peers put off their walks | 100 | 33 | 16 | 1.03 | 0.85 | 2,194 | 42 |
+| The same | 3,000 | 14 | 29 | 1.15 | 0.86 | 35,869 | 63 |
+| Target | 11,667 | 60 | | 1.5 | 1.1 | | 50 |
 
-At 100 operations a second the load ended before the refill did, after about 28 s. Read p99 was 70 to 131 ms in the worst window, and 94 ms row by row.
+The others are single runs, and the last two are in the dev profile. The load ends about 28 s into the refill, so every rate under 22 MB/s is partly without it.
+With no load at all, the last build refilled at 53 MB/s. A joiner took its 310 MB at 32 MB/s, and its donor then needed 44 s more to let go, and wrote six times that.
 
-**The roofline.** Plain TCP moves the same tables at 282 MB/s. The receiver spends 3 µs a row, which is 41 MB/s on one core, and it comes near that whenever the pace allows.
+**The roofline.** Plain TCP moves the same tables at 282 MB/s. The receiver spends 2 to 3 µs a row, by how busy the machine is, which is 40 to 60 MB/s on one core.
 Three quarters are in the thread that makes tables. Compressing blocks again is 14% of the whole, and decoding rows 8%. The rest is flat.
 
-**A wrong guess** was that this thread, being niced, was starved. The pace was at its floor, because reads on that machine ran late even before the refill.
+**Two wrong guesses** at why the first runs were slow: that this thread, being niced, was starved, and that the machine was merely noisy. The pace was at its floor while the peers walked the new disk's tree.
+A round of settling leaves such a walk until its peer has caught up. But it did not if it began with a cursor, and then found that to be no good.
+
+**A void cursor could also pass for a sign of a revert**, since the log was asked where it had forked. That was found by reading. No story reaches it, so its planted bug is marked `uncaught`.
 
 ## What is left
 
 - **A node whose reads run late ships at eight times `--pace-floor`**, which is 4 MB/s, or three and a half hours for 50 GB.
 - 60 MB/s needs blocks that are copied without being opened.
 - One source sends everything, so its link's cap is the limit.
-- Under writes, each peer scanned its own rows of the first partition while that was being shipped. Probably their void cursors made them walk its tree.
+- A donor still releases rows one by one.
 - No node of 50 GB has been tried, nor one with less memory than data.
 
 ## Smaller changes
 
 - **Catching up is planned 128 partitions at a time**, with a tick between slices, so that a node that has just started answers reads meanwhile. Its gain alone was not measured.
+- **A listing passes over deleted rows**, up to 2,048 for each request, without counting them against the page. After 20,000 checkouts a `SCAN` of 200 carts took 52 s, and now takes 1.8 s, in as many calls as before them.
+  The story that a replica looks at no more rows than the limit, even if all are deleted, now checks both bounds.
+- **Not kept: an export that lists several stretches at once, and reads in batches.** One test of lines that move during an export failed with it, and two ran for minutes. The disk was nearly full, and the cause was not traced.
