@@ -17,7 +17,7 @@ use crate::inbound::MAX_FRAMES_OUT;
 use crate::loss::Loss;
 use crate::packet::{self, Acknowledgement, FRAME_ROOM, Frame, Nonce, Track, Way, weight};
 use crate::sparse::Blank;
-use crate::timing::{JITTER, KNOCK, REPEAT, SILENT};
+use crate::timing::{ACKNOWLEDGEMENT, FIRST_ROUND_TRIP, JITTER, KNOCK, QUEUE, REPEAT, SILENT};
 
 /// No further frame leaves while those that are out weigh this much. A stream holds four times as much.
 const MAX_WEIGHT_OUT: usize = 8 << 20;
@@ -51,6 +51,8 @@ pub(crate) struct Outbound {
     progress_at: Time,
     /// A full link loses most of a burst, so requests leave evenly.
     paced_until: Time,
+    /// The shortest that it has been told of.
+    round_trip: Option<Duration>,
     credit: Credit,
     loss: Loss,
 }
@@ -124,6 +126,7 @@ impl Outbound {
             last_lost: 0,
             progress_at: Time::default(),
             paced_until: Time::default(),
+            round_trip: None,
             credit: Credit::new(track),
             loss: Loss::default(),
         }
@@ -220,7 +223,10 @@ impl Outbound {
             self.seal(unsent, Nonce(fresh()), now);
             due.push((self.last_sent(), Reason::New));
         }
-        let frames_out = self.last_sent() - self.received;
+        // Frames also pile up before a peer that is short of time, and repeats would take more of that.
+        let usual = self.round_trip.unwrap_or(FIRST_ROUND_TRIP) + ACKNOWLEDGEMENT + QUEUE;
+        let keeps_up = (self.get(self.received + 1)).is_none_or(|it| now - it.first_sent <= usual);
+        let frames_out = (self.last_sent() - self.received) * u64::from(keeps_up);
         if self.track != Track::Quick || !may_repeat || !self.loss.wants_repeats(now, frames_out) {
             self.repeated = self.last_sent();
         }
@@ -308,6 +314,11 @@ impl Outbound {
         if self.tag_of(acknowledgement.received) != Some(acknowledgement.tag) {
             return Err(Reverted);
         }
+        self.round_trip = Some(
+            report
+                .round_trip
+                .min(self.round_trip.unwrap_or(Duration::MAX)),
+        );
         self.loss.arrived(acknowledgement.received - self.received);
         self.received = acknowledgement.received;
         self.repeated = self.repeated.max(self.received);
