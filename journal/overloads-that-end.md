@@ -63,6 +63,9 @@ On nine cores, 45 nodes were offered twice the keyed writes that saturate them. 
 Ninety nodes on nine cores served one cart 10,000 times a second, with a read p99 of 186 ms before any fault. Its owners then stood still for 0.8 s of each second. The context grew from 1,356 bytes to 6,996, and had 2,668 ten seconds later, when reads still took 1.2 s.
 With 36 nodes and no degraded write it reached 2,181. A context leaves out spent dots only when the row is at rest on every owner, which a hot cart never is. Leaving out what was dead in an earlier row that all have pulled has not been tried.
 
+Repeating frames on any new link with four under way was another loop. Frames pile up before a slow node, and their repeats took the rest of its time: a simulated refill took 9.8 s in place of about 4.6.
+Unless a frame has lately been lost, repeats now stop while the oldest is 30 ms overdue. The refill takes about 5.4 s.
+
 Keys could outlast a silence without a new handshake: keep the datagrams' session, and dial TCP again under new channel numbers. But a reset is also what measures a longer path again, narrows packets, and silences a peer with no TCP.
 It would save a returning node of 600 about 0.2 s of processor time, in slices of 2 ms, and was again left out.
 
