@@ -24,14 +24,14 @@ For each request, as the test began (`a37897fa`), and after ballots, shipments, 
 
 | | Allocations | Decodes | Encodes | Messages | Bytes sent | Bytes logged |
 |---|--:|--:|--:|--:|--:|--:|
-| Read | 11, 4.4 | 1, 0 | 0, 0 | 2, 0.1 | 89, 70 | 0, 0 |
-| Add | 151, 41 | 10, 2 | 4, 4 | 4, 0.4 | **437, 513** | 587, 587 |
-| Set | 195, 104 | 10, 2 | **4, 5** | 4, 0.5 | **465, 584** | 650, 656 |
-| Read, with a deadline | 86, 7.4 | 2, 2 | 0, 0 | 2, 0.1 | 89, 70 | 0, 0 |
-| Add, with a deadline | 221, 102 | 28, 24 | 4, 4 | 4, 0.4 | **437, 513** | **758, 797** |
-| Removal, with a deadline | 259, 259 | **25, 45** | **4, 16** | 4, 0.7 | **376, 557** | **770, 1,232** |
+| Read | 11, 4.2 | 1, 0 | 0, 0 | 2, 0.1 | 89, 37 | 0, 0 |
+| Add | 151, 41 | 10, 2 | 4, 4 | 4, 0.4 | 437, 327 | 587, 587 |
+| Set | 195, 104 | 10, 2 | **4, 5** | 4, 0.5 | 465, 364 | 650, 656 |
+| Read, with a deadline | 86, 7.2 | 2, 2 | 0, 0 | 2, 0.1 | 89, 37 | 0, 0 |
+| Add, with a deadline | 221, 101 | 28, 24 | 4, 4 | 4, 0.4 | 437, 327 | **758, 797** |
+| Removal, with a deadline | 259, 259 | **25, 45** | **4, 16** | 4, 0.7 | **376, 474** | **770, 1,232** |
 
-Increments and keyed adds moved as adds did. An edit of a cart with a deadline got dearer because it now saves a step, which keeps the deadline through a split. The runs are so short that a [new link's trial](waits-of-a-read.md) repeats many of their frames, which is probably most of the rise in bytes sent.
+Increments and keyed adds moved as adds did. An edit of a cart with a deadline got dearer because it now saves a step, which keeps the deadline through a split.
 
 ## Wrong guesses
 

@@ -2,7 +2,7 @@
 
 *2027-01-10. Status: current. It takes back the turn of 2 ms that [the cost of an operation](cost-of-an-operation.md) chose.*
 
-**Decision.** A busy node takes a turn every millisecond at any rate. A frame is repeated after 3 ms, also on a busy link that is new or has rested. The node's thread asks the kernel for slices of 0.3 ms.
+**Decision.** A busy node takes a turn every millisecond at any rate. A frame is repeated after 3 ms, also on a busy link that has rested. The node's thread asks the kernel for slices of 0.3 ms.
 
 ## The problem
 
@@ -36,8 +36,13 @@ So only the largest steps are shown, and not proved. The figures are the west's,
 
 We did not trace why 1% got worse. We stopped at 3 ms because a sooner repeat can overtake its original, which counts as a loss. A burst of loss that lasts 3 to 6 ms now costs a round trip.
 
-Repeats also used to end 10 s after the last loss. So after a heal or a restart, each link's first loss stalled its track for a round trip. A link with four frames out now goes by its last 20,000 frames, however old, and a new one is on trial for 2,000.
-That costs a clean link 2,000 second copies for each session. A quiet link sends none, so nothing grows with the members.
+Repeats also used to end 10 s after the last loss. So after a heal, each link's first loss stalled its track for a round trip. A link with four frames out now goes by its last 20,000 frames, however old, unless its peer is slow to take them.
+
+## Wrong guesses
+
+That a new session could be taken for lossy for its first 2,000 frames, at little cost (`f086c1be`). Sixty simulated nodes then sent a fifth more packets for half a minute, and two storms failed for it. So after a restart, each link's first loss still costs a round trip.
+
+That four frames out mean a busy link. They can also mean a starved peer, whom the repeats then saturated: its refill took 9.8 s, against 4.6 with no repeats and 5.4 once we told the two apart.
 
 ## Not built
 

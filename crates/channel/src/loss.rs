@@ -10,8 +10,6 @@ use crate::timing::{LOSS_MEMORY, REST};
 
 /// A link is no longer lossy after this many frames without a loss.
 const CLEAN_AFTER: u64 = 20_000;
-/// A new session's link is taken for lossy for so many, which finds most that lose one in a thousand.
-const ON_TRIAL_FOR: u64 = 2000;
 /// With so many frames on their way, a loss would stall others, however long ago the last one was.
 const BUSY_FROM: u64 = 4;
 /// It is taken to be full if losses are fewer than this many frames apart.
@@ -30,7 +28,7 @@ pub(crate) struct Loss {
 impl Default for Loss {
     fn default() -> Self {
         Self {
-            frames_since: CLEAN_AFTER - ON_TRIAL_FOR,
+            frames_since: CLEAN_AFTER,
             spacing: 8 * FULL_BELOW,
             rests_until: Time::default(),
             repeats_until: Time::default(),

@@ -220,9 +220,10 @@ fn repeats_hide_light_loss_and_are_not_sent_on_a_clean_or_a_full_link() {
 }
 
 #[test]
-fn a_busy_link_hides_its_first_loss_in_a_new_session_and_after_a_rest() {
+fn a_busy_link_that_has_been_lossy_hides_its_first_loss_after_a_rest() {
     let mut net = Net::open(2, Links::of(28));
     for _ in 0..2 {
+        net[B].got.clear();
         for turn in 0..500 {
             net.links.loss = f64::from(turn == 100);
             let item = item(net.now.as_micros(), 100);
