@@ -9,7 +9,9 @@ use crate::membership::Backing;
 use crate::message::Id;
 use crate::readiness::Readiness;
 use crate::serve::{Duty, Poll, Standing, ToReplica, Turn, Vote, Wake};
-use crate::timing::read::{DEGRADE_AFTER, RECHECK, RING_PATIENCE, TOKEN_PATIENCE};
+use crate::timing::read::{
+    DEGRADE_AFTER, READINESS_PATIENCE, RECHECK, RING_PATIENCE, TOKEN_PATIENCE,
+};
 use crate::timing::serve::{ASK_AGAIN_AFTER, LATE_ANSWER};
 use crate::{Found, Read, Reads, Time};
 
@@ -56,6 +58,7 @@ pub(crate) struct Canvass {
     pub poll: Poll,
     pub began: Time,
     last_heard: Option<Time>,
+    has_votes_since: Option<Time>,
     /// Some replica that is fit to answer has answered.
     pub has_copy: bool,
     /// Whether an owner has voted that another owner has lately taken for a member.
@@ -87,6 +90,7 @@ impl Canvass {
             poll: Poll::new(turn, id, owners, partitions).with_r(r),
             began: turn.now,
             last_heard: None,
+            has_votes_since: None,
             has_copy: false,
             has_vouched_vote: false,
             leased_votes: 0,
@@ -201,6 +205,11 @@ impl Canvass {
             self.ask(turn, &mut tally, question);
         }
         tally.awaits_backing = quorum::awaits_backing(&tally, support.backing);
+        // Votes that come late may have crossed a cut as it healed, and the panel's answers are then on their way.
+        if tally.lacks_backing && tally.is_strict && quorum::has_votes(&tally) {
+            let since = *self.has_votes_since.get_or_insert(turn.now);
+            tally.awaits_backing |= turn.now - since < READINESS_PATIENCE;
+        }
         let verdict = quorum::verdict(&tally);
         if verdict == Verdict::Wait {
             // A reply wakes the read, and a pong does not.
