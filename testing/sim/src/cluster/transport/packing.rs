@@ -191,6 +191,8 @@ mod tests {
             Shape {
                 nodes_per_dc: 1,
                 uplink: Some(uplink),
+                // Each read then has its own messages, and shares no ballot.
+                reads: cartwheel_protocol::Reads::Local,
                 cpu,
                 ..Shape::default()
             },
