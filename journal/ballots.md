@@ -70,6 +70,9 @@ On lopsided links, also through a cut, no answer was wrong.
 - That a ballot which waits for credit could count as one. The door then never closed.
 - That the code would shrink. It has 1,200 more lines, since the rules for one row all remain.
 
+Faster answers showed an older race. After a blip, 248 of 2,000 strict reads had their votes 0.15 s before the panel's pongs, and were refused. A strict read now gives the panel 0.4 s from when it has its votes.
+
+`the_messages_that_one_turn_sends_to_a_peer_share_packets` needs a message for each read, so it now uses local reads, which share no ballot.
 `reads_do_not_go_to_three_disks_when_all_are_slow` passed by mistake, since it counted questions. It now counts keys, and fails as before.
 
 ## What is left
@@ -79,3 +82,4 @@ On lopsided links, also through a cut, no answer was wrong.
 - One cold row at a voter delays its whole ballot.
 - Under `--reads local` each read leaves alone, since a lease counts only during the event that brings it.
 - A hot row crosses whole in each answer.
+- The least vote of a replica that is half caught up has a story, but no planted bug.
