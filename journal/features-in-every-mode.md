@@ -21,6 +21,7 @@ The simulator could not show the first: it moves the wall clock alone, and lacks
 | Finding | Why |
 |---|---|
 | Five 410s beside a lost disk | The other owners had missed changes, which is [a stated cost](bug-feed-lost-changes-with-nodes.md#a-delete-that-one-owner-saved). The judge cannot see that, and these were traced by their faults alone |
+| In a later run, `delete` for a cart whose only line was removed 0.6 s after its deadline | The removal's context was older, and nothing had read the cart since. Those are two ends that did not see each other. This was judged from the history and not replayed, and the judge still reports it |
 | Lines under two ids, and lines put back | Each had attempts on two sides of a split, as in [the proofs](proofs.md) |
 | Lost turns beside full disks, and in a data center with no partitions | No owner there was prompt, and the metric rose. `ring`, `overlaps` and `churn` lost none with all nodes prompt |
 | A reader that had not caught up 90 s after two data centers were retired | It was still reading what the leavers had passed on, 300 carts at a time |
