@@ -27,7 +27,7 @@ impl Selection {
     /// `all` has the cart's contents, and none of its bookkeeping.
     pub fn among(&self, all: Row, request: &[u8; 16]) -> Row {
         let fields = Vec::from_iter(all.fields_under(&[]).map(Field::from_slice));
-        let seen = (self.context.as_ref()).map(|it| all.and_twins(&it.dots()));
+        let seen = (self.context.as_ref()).map(|_| all.and_twins(&self.needs()));
         let unseen_in = |part: &Row| match &seen {
             Some(seen) => Row::killing(part.live_spans()).without(seen),
             None => Row::default(),
@@ -87,4 +87,25 @@ fn has_only_grown(line: &Row, field: &[u8], unseen: &Row) -> bool {
         .has_any(crate::labels::Kind::takes);
     let [seen, rest] = [&seen, &rest].map(number);
     !is_lowered && seen > 0 && rest > 0 && seen + rest == number(line)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Lane;
+
+    /// The cart is a copy beyond a split, which has missed the removal of the mugs.
+    #[test]
+    fn a_checkout_gets_nothing_that_its_context_has_as_removed() {
+        let [mug, pen] = [(b"mug", 0), (b"pen", 1)].map(|(item, start)| {
+            let (lane, end) = (Lane(1), start + 1);
+            Row::live(item, Span { lane, start, end })
+        });
+        let selection = Selection {
+            context: Some(Context::of(&mug.seen().merge(&pen))),
+            ..Selection::default()
+        };
+        let taken = selection.among(mug.merge(&pen), &[0; 16]);
+        assert_eq!(Vec::from_iter(taken.items()), [(&b"pen"[..], 1)]);
+    }
 }
