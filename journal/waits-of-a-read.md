@@ -38,6 +38,22 @@ We did not trace why 1% got worse. We stopped at 3 ms because a sooner repeat ca
 
 Repeats also used to end 10 s after the last loss. So after a heal, each link's first loss stalled its track for a round trip. A link with four frames out now goes by its last 20,000 frames, however old, unless its peer is slow to take them.
 
+## Turning to another voter
+
+A read now does that 25 ms beyond a round trip, where it waited 30. After the move to ballots, the simulated outage of 600 nodes missed its limit of 50 ms. These are its read p99s, each from the test's one seed:
+
+| A voter is late after | Ballots that leave at once | The cut's first 5 s | The heal's |
+|--:|--:|--:|--:|
+| 30 ms | 4 | 51 | 50 |
+| **25** | 4 | 49 | 49 |
+| 20 | 4 | 51 | 50 |
+| 30 | 16 | 49 | 52 |
+| 25 | 16 | 49 | 49 |
+| 20 | 16 | 50 | 50 |
+| 30 | All | 51 | 51 |
+
+**The differences look like noise, so the test passes with no real margin**, and any change of schedule can fail it again. [It once had](followers.md) 43 and 50 ms. Throughout the cut p99 is about 45 ms, which is two round trips. So over 1% of the reads probably take a second round, and that is what to mend.
+
 ## Wrong guesses
 
 That a new session could be taken for lossy for its first 2,000 frames, at little cost (`f086c1be`). Sixty simulated nodes then sent a fifth more packets for half a minute, and two storms failed for it. So after a restart, each link's first loss still costs a round trip.

@@ -87,7 +87,7 @@ pub(crate) mod serve {
     pub const LATE_ANSWER: Duration = millis(50);
     pub const LATE_WORK: Duration = millis(150);
     /// A read turns to another voter sooner. Those under way as a data center dies must be well under 1% of ten seconds' reads.
-    pub const LATE_READ: Duration = millis(30);
+    pub const LATE_READ: Duration = millis(25);
     /// A peer whose round trip is longer is late with all its work, however steady that is.
     pub const LONG_ROUND_TRIP: Duration = millis(400);
     /// A write that takes turns keeps to its owner until that has been late for this long. A busy one is often late for less.
