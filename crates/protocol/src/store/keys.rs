@@ -376,7 +376,7 @@ impl Store {
 
     /// Every change to a row passes through here. It is stored with the key's name only if it has contents.
     ///
-    /// `before` is the digest that it had. A row that is only being copied in is given no slot.
+    /// `before` is the digest that it had. A row that is only being copied in is given no slot, unless it has one.
     pub(super) fn put_row(
         &mut self,
         (key, id): (&Key, RowId),
@@ -399,7 +399,7 @@ impl Store {
         let rows = i64::from(stored.is_some()) - i64::from(is_counted);
         (self.trees).update(id.partition, position, before ^ digest, rows);
         self.staging.set_copy(&layout::row_entry(id), stored);
-        if is_in_use {
+        if is_in_use || self.keys.peek(id).is_some() {
             self.keys.put(id, &entry, Some(row));
         }
         if scratch.capacity() <= MAX_SCRATCH_BYTES {

@@ -99,4 +99,21 @@ mod tests {
         }
         assert_eq!(store.row_count(Partition(0)), 4);
     }
+
+    #[test]
+    fn a_deleted_cart_that_fills_a_vacancy_stays_deleted_and_counts_once() {
+        let (disk, key) = (Memory::default(), Key::new(Space::Cart, b"sold").unwrap());
+        let mut store = disk.open();
+        let (lane, start, end) = (Lane(1), 0, 1);
+        let add = Row::live(b"mug", Span { lane, start, end });
+        let delete = Row::killing([Span { lane, start, end }]);
+
+        store.find_vacancy(Partition(0), HashRange::ALL).unwrap();
+        for (key, row) in [(store.nameless(&key), delete), (key.clone(), add)] {
+            let parcel = Parcel::bare(key, row.encode().into());
+            store.merge(&parcel, &row).unwrap();
+        }
+        assert!(!store.row(&key).unwrap().has_line(b"mug"));
+        assert_eq!(store.row_count(Partition(0)), 1);
+    }
 }
