@@ -63,3 +63,18 @@ That four frames out mean a busy link. They can also mean a starved peer, whom t
 ## Not built
 
 A parity frame for each turn would send about 1.4 times the bytes, where repeats send 2.3. But the channel, the cipher and UDP together were 7% of a node's time, so it would save about 1 µs of an operation's 90.
+
+## The main job, with all the batching
+
+Nine one-core nodes on an idle machine ran 11,667 operations a second each, with a cut from second 21 to 81. `93dc2f5c` has ballots, shipments, slots, merging in place, pulls by the group and these waits. It ran alternately with 0.3.0, under one seed. This is the worst data center's read p99 in each 10 s, in ms:
+
+| Build | Before | The cut's first | The rest of the cut | From the heal on |
+|---|---|--:|---|---|
+| 0.3.0 | 2032, 7438 | 7242 | 4260, 5243, 20972, 12976, 618 | 28836, 37487, 33161, 24510 |
+| 0.3.0 | 436, 342 | 2998 | 3375, 3080, 3113, 922, 1036 | 33817, 32506, 25952, 19399 |
+| 0.3.0 | 2425, 4194 | 5439 | 1130, 5439, 8585, 6521, 27656 | 31326, 30278, 23069, 16122 |
+| `93dc2f5c` | 48, 39 | 1696 | 50, 45, 54, 47, 48 | 520, 66, 68, 94 |
+| `93dc2f5c` | 40, 43 | 5014 | 44, 42, 45, 43, 46 | 124, 184, 120, 68 |
+| `93dc2f5c` | 40, 39 | 1843 | 50, 64, 65, 56, 49 | 142, 55, 52, 72 |
+
+The first run of 0.3.0 left 1.5 million requests unanswered. The 5 s of one first window is not traced. No run had a data center killed.
