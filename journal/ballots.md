@@ -83,3 +83,18 @@ Faster answers showed an older race. After a blip, 248 of 2,000 strict reads had
 - Under `--reads local` each read leaves alone, since a lease counts only during the event that brings it.
 - A hot row crosses whole in each answer.
 - The least vote of a replica that is half caught up has a story, but no planted bug.
+
+## A crowd must hold back
+
+Read convoys gathered for longer the more of them were under way, and ballots at first did not. The storm of 120 nodes whose hot cart's owners limp then ran away. These are its packets against a steady load, in the worst of its windows, under the test's seed:
+
+| A node that shares no partition with the owners | Packets | |
+|---|--:|---|
+| As any other | 8.04 | It runs away. Two other seeds reached 2.09 and 1.83 before they were stopped |
+| Repeats no frames to them | 1.84 | Four requests go unanswered |
+| **With 4 ballots under way, gathers for 300 ms**, as convoys began to at 4 | 1.70 | |
+| With 3 | 1.65 | Bytes stay at 1.34 times |
+| With 2 | 1.51 | Bytes stay at 1.26 times |
+| With 4, and repeats no frames | 1.62 | The outage of 600 nodes then has a read p99 of 51 ms, [which may be chance](waits-of-a-read.md#turning-to-another-voter) |
+
+The price is that in a cluster of over 25, a node that has four ballots out to owners of which it is none sends the next only when fewer are, or after 300 ms. So a busy client that does not know the ring waits for up to a further round trip. That was not measured.

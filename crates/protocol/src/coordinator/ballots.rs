@@ -6,6 +6,7 @@
 use std::mem::take;
 use std::time::Duration;
 
+use cartwheel_channel::HANDFUL;
 use smallvec::smallvec;
 
 use super::readers::{Apart, Asker, Party, Reader, Readers, Watch, hindrance_of};
@@ -27,6 +28,9 @@ const LONGEST_GAP: Duration = millis(1);
 /// Hundreds of entries can swamp an owner with a few ballots each for one key. So whatever one took beyond this, its next waits too,
 /// unless it would be the only one.
 const SLOW_TRIP: Duration = millis(200);
+
+/// With so many under way, a node that is one of a crowd lets all its reads for those owners gather for as long as any may.
+const CROWDED_BALLOTS: u32 = 4;
 
 /// The reads that have yet to leave.
 #[derive(Default)]
@@ -52,6 +56,8 @@ struct Line {
     readers: Vec<Reader>,
     under_way: u32,
     last_left: Time,
+    /// This node is none of the owners, and hundreds like it may be asking them.
+    is_in_crowd: bool,
     /// If the last ballot with one key was slow: the hash of that, and how long its next is to gather.
     slow: Option<(u64, Duration)>,
     /// Its readers, and when the first came.
@@ -80,7 +86,11 @@ impl Line {
             self.readers.append(&mut self.held.0);
         }
         let gap = GAP_PER_BALLOT * (self.under_way + 1).saturating_sub(FREE_BALLOTS);
-        !self.readers.is_empty() && (must || now - self.last_left >= gap.min(LONGEST_GAP))
+        let gap = match self.is_in_crowd && self.under_way >= CROWDED_BALLOTS {
+            true => LONGEST_GATHERING,
+            false => gap.min(LONGEST_GAP),
+        };
+        !self.readers.is_empty() && (must || now - self.last_left >= gap)
     }
 
     fn note_trip(&mut self, key: u64, took: Duration) {
@@ -146,10 +156,11 @@ impl Ballots {
         self.readers += self.arriving.len();
         for reader in self.arriving.drain(..) {
             let ring = local.view.ring();
-            let owners = ring
-                .owners_of(ring.owner_set(local.partition_of(&reader.key)))
-                .digest();
+            let owners = ring.owners_of(ring.owner_set(local.partition_of(&reader.key)));
+            let is_in_crowd = local.view.present().len() > HANDFUL && !owners.contains(&local.me);
+            let owners = owners.digest();
             let line = self.lines.entry(owners).or_default();
+            line.is_in_crowd = is_in_crowd;
             self.waiting.extend(line.is_empty().then_some(owners));
             line.add(local.now, reader);
         }
