@@ -111,6 +111,10 @@ impl Client {
 
     /// `context` is null, or as an answer gave it.
     pub fn change(&mut self, key: &str, context: &Value, change: Value) -> Result<Answer, Failure> {
+        // Of concurrent details or texts the latest shows, and a fast disk saves two writes in one tick of the clock.
+        if change.get("details").or(change.get("value")).is_some() {
+            std::thread::sleep(Duration::from_millis(1));
+        }
         let mut body = json!({"changes": [change]});
         if !context.is_null() {
             body["context"] = context.clone();
