@@ -115,6 +115,19 @@ Our checkouts, expiry and short contexts do not, so we wait for a sign, and thes
 - The copies meet over ten minutes before the sign or two hours after it, or a node has set 16,384 edits aside.
 - A put replaced several versions, and the one that it names has gone too. Or a set has a later or concurrent one beside it that the other copy has not seen, and that may be what replaced the value.
 
+### A removed edit that looks stranded
+
+Two nodes that are cut off save *k* edits of one line, each in the place of the last, and draw fresh randomness *r*(1) to *r*(*k*). Each edit is read, and then removed through other nodes, of which the two hear nothing. Those may keep any older value of the line.
+Now put the two back, clocks included, to just after edit *p*. Or put them back to just before it, and let the shop send it again, for which they draw *r*′(*p*). The line must end empty in the first history, and have the new edit in the second.
+
+The two nodes' states differ only in that draw. All other nodes have had the same inputs, so they have the same proof of a revert and the same old value. They must therefore tell *r*(*p*) from a fresh draw, for every *p*, [which takes Ω(*k*) bits](bug-revert-loses-a-write.md#why-no-fix-is-complete).
+So a store that never brings the removed edit back loses the new one. Where a copy still has the replaced value, we keep the line.
+
+The two stories that begin with `reverted_around_a_deleted_put` are these histories, and one checks that every disk has the same row in both.
+
+*The rest is our choice.* A store could keep the hashes of its last few removed edits. And if a node that was not put back heard from the two between the edit and the snapshot, the second history needs a further revert, which nobody noticed.
+A store could call that unlikely, and revive no such edit. Ours [cannot date an edit against a peer's cursor](stranded-edits.md#a-removed-edit-can-come-back).
+
 ### A disk from when its node was alone
 
 With that disk, no other seed and no message, the node has the inputs that it had as a cluster of one, which answers reads. Its note of W is no help: it has that too in a cluster of one that was restored from a backup.

@@ -42,10 +42,26 @@ Only the chosen one was built. A healthy merge pays one binary search for each r
 - **That a restart makes a revert look like an old disk in every way.** The cursor does, but the peer's rows need not.
 
 - **That any proof would do.** For two hours after any revert, a removal by name beside an old disk was undone, whoever had numbered the edit. An independent attack objected, and proofs now name actors.
-  What remains needs an edit that the reverted node numbered before it found out, whose removal by name has reached a copy that never had it, and a second stale copy. No node knows where the snapshot was, so the actors' earlier dots cannot be left out.
+  [One case remains](#a-removed-edit-can-come-back).
 
 A cursor now has a node take new actors, so two older stories of collisions keep C's cursor from A. Their planted bugs are caught as before.
 The planted bug `a-delta-is-stranded-by-another-field` went, since its story's two copies no longer meet. A unit test has the rule.
+
+## A removed edit can come back
+
+The reverted node numbered it before it found out. Its removal named it without what it replaced, and has reached a copy that never had it. That copy then meets one that has it, which may be the snapshot itself.
+In the story a delete goes through an old disk, with a context that leaves out spent dots. By reading, an expiry that spares other lines and a merge of carts can do the same.
+
+[No store can tell this from a stranded edit](proofs.md#a-removed-edit-that-looks-stranded): put the nodes back to just before the edit, send it again, and every disk has the same row. These were tried on paper:
+
+| Option | Why not |
+|---|---|
+| Have every removal end what its target replaced | The edit that is sent again is then lost. And a context would have to keep the spent dots, since a row does not know which of them a line's set replaced |
+| Send such removals as burials, which a copy keeps until the dot comes | A burial knows only the field, so it takes the edit that is sent again too |
+| Give each such burial the hash of its edit | Exact, but a copy that stays behind grows with every removal, and a context with every line's hash |
+| Name in the proof only what was numbered since the last cursor that the node recognised | It spares older edits, and is right unless there was a second revert. But a put has no time, a home that is no owner logs nothing, and a restart forgets the cursor. Each of those would lose a stranded edit, or fall back to today's rule |
+
+The first looked like the cure, until the two histories were written side by side.
 
 ## On real processes
 

@@ -220,3 +220,71 @@ fn a_deleted_version_that_looks_stranded_stays_so_after_an_earlier_revert() {
     assert_keeps_its_line(&mut cluster, &cart("k"));
     delete_beside_an_old_disk(cluster, A);
 }
+
+/// A and B save a second version in the place of the first, beyond a cut. It is later deleted through C, which is then on a disk that
+/// has only the first, with a context that leaves that out. A and B are then put back to just after the put. Or they are put back to
+/// just before it, and the client sends it again. C remembers what it has heard from them, so the heal proves the revert.
+pub fn reverted_around_a_deleted_put(key: &Key, is_put_again: bool) -> Cluster {
+    let put_second = |cluster: &mut Cluster, first| {
+        cluster.save(A, key, put(Some(first), "second"));
+        cluster.run_for(seconds(1));
+    };
+    let snapshot = |has_the_put: bool| {
+        let mut cluster = at_snapshot(&cart("k"), 1);
+        let nothing = cluster.read(A, key);
+        let first = cluster.save(A, key, put(Some(nothing), "first"));
+        cluster.run_for(seconds(2));
+        let old_disk = cluster.snapshot(C);
+        for number in 0..80 {
+            let sibling = cluster.save(A, key, put(Some(nothing), &number.to_string()));
+            if number % 2 == 1 {
+                cluster.save(A, key, deletion(sibling));
+            }
+        }
+        cluster.isolate(&[C]);
+        cluster.run_for(seconds(5));
+        if has_the_put {
+            put_second(&mut cluster, first);
+        }
+        let can_snapshot = |it: &Cluster| it.can_snapshot_machine(A) && it.can_snapshot_machine(B);
+        assert!(cluster.run_until(seconds(1), can_snapshot));
+        (cluster, first, old_disk)
+    };
+    let (mut cluster, first, old_disk) = snapshot(true);
+    cluster.mend_all();
+    cluster.run_for(seconds(15));
+    let read = cluster.read(A, key);
+
+    cluster.hold(|item| item.is_background());
+    cluster.roll_back(old_disk);
+    cluster.start(C);
+    cluster.run_for(seconds(2));
+    cluster.isolate(&[C]);
+    cluster.run_for(seconds(15));
+    cluster.take_held();
+    cluster.release();
+    cluster.save(C, key, deletion(read));
+    assert!(cluster.stored(C, key).has_contents());
+
+    [A, B].into_iter().for_each(|host| cluster.crash(host));
+    cluster.run_for(millis(50));
+    for host in [A, B] {
+        cluster.revert(host, snapshot(!is_put_again).0, Revert::ClockGoesBack);
+    }
+    if is_put_again {
+        put_second(&mut cluster, first);
+    }
+    cluster
+}
+
+/// Every disk has just the row that it has if the put is not made again, and must stay deleted.
+#[test]
+fn a_put_that_is_made_again_after_a_revert_is_kept_although_its_like_was_deleted() {
+    let key = object("doc");
+    let [once, mut again] = [false, true].map(|it| reverted_around_a_deleted_put(&key, it));
+    for host in [A, B, C] {
+        assert_eq!(once.stored(host, &key), again.stored(host, &key));
+    }
+    let versions = in_the_end(&mut again, &key);
+    assert_eq!(versions, "1 second", "a saved put is lost");
+}

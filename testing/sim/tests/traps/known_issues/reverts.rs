@@ -1,7 +1,7 @@
 //! A node is put back to a memory snapshot, and so is the witness that would have told it. It then gives a write the
 //! dots of one that it has forgotten.
 
-use cartwheel_sim::{Revert, add, cart, remove, seconds, set};
+use cartwheel_sim::{Revert, add, cart, object, remove, seconds, set};
 
 use super::{A, C, add_alone, answer_to, at_snapshot, in_the_end, on_every_owner, only_member};
 use crate::cart_bound_for;
@@ -9,6 +9,7 @@ use crate::collisions::{
     after_a_removal_with_a_read_from_before_a_revert, renewed_around_a_revert,
     revert_with_the_witness,
 };
+use crate::stranded_edits::reverted_around_a_deleted_put;
 
 #[test]
 #[should_panic = "a saved write is lost"]
@@ -76,4 +77,14 @@ fn a_set_keeps_its_line_although_no_node_can_learn_of_its_revert() {
     cluster.save(A, &key, set(read, "pen", 5));
     let cart = in_the_end(&mut cluster, &key);
     assert_eq!(cart, "5 pen", "a saved set is lost");
+}
+
+/// The snapshot has the version, and the delete has reached only a disk that never had it.
+#[test]
+#[should_panic = "a deleted version is back"]
+fn a_version_that_is_deleted_through_an_old_disk_stays_so_after_a_revert() {
+    let key = object("doc");
+    let mut cluster = reverted_around_a_deleted_put(&key, false);
+    let versions = in_the_end(&mut cluster, &key);
+    assert_eq!(versions, "nothing", "a deleted version is back");
 }
