@@ -30,6 +30,7 @@ struct Shared {
     dropped: [AtomicU64; Dropped::ALL.len()],
     gauges: [AtomicUsize; 4],
     handshakes: AtomicU64,
+    resumptions: AtomicU64,
     resets: AtomicU64,
     narrowings: AtomicU64,
     silences: AtomicU64,
@@ -144,6 +145,7 @@ impl Control {
             dropped: Default::default(),
             gauges: Default::default(),
             handshakes: Default::default(),
+            resumptions: Default::default(),
             resets: Default::default(),
             narrowings: Default::default(),
             silences: Default::default(),
@@ -209,6 +211,11 @@ impl Control {
     /// How many hellos and welcomes this node has done public-key work for.
     pub fn handshakes(&self) -> u64 {
         self.0.handshakes.load(Relaxed)
+    }
+
+    /// How often a link that had failed has come back without a handshake.
+    pub fn resumptions(&self) -> u64 {
+        self.0.resumptions.load(Relaxed)
     }
 
     /// How often [`crate::Event::Reset`] has been reported.
@@ -280,6 +287,10 @@ impl Control {
 
     pub(crate) fn count_handshake(&self) {
         self.0.handshakes.fetch_add(1, Relaxed);
+    }
+
+    pub(crate) fn count_resumption(&self) {
+        self.0.resumptions.fetch_add(1, Relaxed);
     }
 
     pub(crate) fn count_reset(&self) {

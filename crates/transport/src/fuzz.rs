@@ -13,7 +13,7 @@ use crate::control::Control;
 use crate::credential::{AdmissionKey, Card};
 use crate::giant::FrameMemory;
 use crate::handshake::Identity;
-use crate::keys::{Channel, ClusterKey, SessionKeys};
+use crate::keys::{ClusterKey, ConnectionId, SessionKeys, Slot};
 use crate::packet::{
     HandshakePacket, Kind, MAX_PACKET_BYTES, NOISE_MESSAGE_BYTES, Packet, SessionId,
 };
@@ -82,7 +82,8 @@ pub(crate) fn sessions() -> [Session; 2] {
 }
 
 pub(crate) fn records() -> [Records; 2] {
-    keys().map(|keys| Records::new(SESSION, keys, Channel::Foreground))
+    let id = ConnectionId::new(Slot::ForegroundFromInitiator, 0).expect("it is the first");
+    keys().map(|keys| Records::new(SESSION, keys, id))
 }
 
 fn unpack(bytes: &[u8]) {

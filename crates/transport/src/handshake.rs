@@ -34,6 +34,17 @@ struct Introduction {
     /// In a hello: the [`mark`] of the address that the responder must advertise. Any other node that is shown the hello
     /// ignores it. A seed is called without this, since its address need not be the one that it advertises.
     called: Option<[u8; 8]>,
+    upkeep: Upkeep,
+}
+
+/// How a node looks after a link's connections. The initiator's choice holds, unless the responder cannot resume.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Upkeep {
+    /// As in release 0.3.0, whose padding reads as this. The initiator dials at once, and the link ends with any of its connections.
+    Rigid,
+    /// The initiator dials at once, so that no large message waits for that, and again whenever the link resumes.
+    Ready,
+    OnDemand,
 }
 
 fn mark(addr: SocketAddr) -> [u8; 8] {
@@ -49,6 +60,8 @@ pub(crate) struct Identity {
     private_key: [u8; 32],
     admission: AdmissionPublicKey,
     pub wire: WireVersion,
+    /// For the links that it begins from now on.
+    pub upkeep: Upkeep,
 }
 
 /// A handshake that this node has begun. The same hello is sent until it is answered, so a dead peer costs no
@@ -58,6 +71,7 @@ pub(crate) struct Initiation {
     pub hello: HandshakePacket,
     /// Only the node that advertises the dialled address will answer.
     pub is_addressed: bool,
+    upkeep: Upkeep,
 }
 
 /// The result of a handshake.
@@ -71,6 +85,7 @@ pub(crate) struct Agreement {
     pub removal: Option<Removal>,
     pub keys: Arc<SessionKeys>,
     pub is_initiator: bool,
+    pub upkeep: Upkeep,
     /// The session ends when this key's secret is retired.
     pub cluster_key: ClusterKey,
 }
@@ -89,6 +104,7 @@ impl Identity {
             private_key: key.private_key,
             admission,
             wire,
+            upkeep: Upkeep::Ready,
         };
         let longest = Removal {
             until: u64::MAX,
@@ -119,6 +135,7 @@ impl Identity {
                 credential,
                 removal,
                 called: called.map(mark),
+                upkeep: self.upkeep,
             },
             &mut payload,
         )
@@ -153,6 +170,7 @@ impl Identity {
             state: Box::new(state),
             hello,
             is_addressed: called.is_some(),
+            upkeep: self.upkeep,
         }
     }
 
@@ -173,7 +191,7 @@ impl Identity {
             noise,
             ..*hello
         };
-        Ok((welcome, agree(&mut state, hello, peer)))
+        Ok((welcome, agree(&mut state, hello, self.upkeep, peer)))
     }
 
     pub fn finish(
@@ -182,7 +200,12 @@ impl Identity {
         welcome: &HandshakePacket,
     ) -> Result<Agreement, Refusal> {
         let peer = self.read(&mut initiation.state, welcome)?;
-        Ok(agree(&mut initiation.state, &initiation.hello, peer))
+        Ok(agree(
+            &mut initiation.state,
+            &initiation.hello,
+            initiation.upkeep,
+            peer,
+        ))
     }
 
     fn begin(
@@ -249,12 +272,21 @@ impl Identity {
 }
 
 /// Takes the keys out of `snow`, whose transport mode has neither our cipher nor our channels: see [`SessionKeys`].
-fn agree(state: &mut HandshakeState, hello: &HandshakePacket, peer: Introduction) -> Agreement {
+fn agree(
+    state: &mut HandshakeState,
+    hello: &HandshakePacket,
+    own: Upkeep,
+    peer: Introduction,
+) -> Agreement {
     let (initiators, responders) = state.dangerously_get_raw_split();
     let is_initiator = state.is_initiator();
     let keys = match is_initiator {
         true => SessionKeys::new(initiators, responders),
         false => SessionKeys::new(responders, initiators),
+    };
+    let upkeep = match [own, peer.upkeep] {
+        both if both.contains(&Upkeep::Rigid) => Upkeep::Rigid,
+        both => both[usize::from(!is_initiator)],
     };
     let Introduction {
         card: peer,
@@ -271,6 +303,7 @@ fn agree(state: &mut HandshakeState, hello: &HandshakePacket, peer: Introduction
         removal,
         keys: Arc::new(keys),
         is_initiator,
+        upkeep,
         cluster_key: hello.cluster_key,
     }
 }
@@ -360,6 +393,25 @@ mod tests {
                 };
                 assert_eq!(refusal, (!is_accepted).then_some(expected));
             }
+        }
+    }
+
+    #[test]
+    fn both_ends_look_after_connections_as_the_initiator_does_unless_one_cannot_resume() {
+        use Upkeep::{OnDemand, Ready, Rigid};
+        assert_eq!(postcard::from_bytes(&[0]), Ok(Rigid));
+        for (calling, called, agreed) in [
+            (Ready, OnDemand, Ready),
+            (OnDemand, Ready, OnDemand),
+            (OnDemand, Rigid, Rigid),
+            (Rigid, OnDemand, Rigid),
+        ] {
+            let (mut a, mut b) = (identity("a"), identity("b"));
+            (a.upkeep, b.upkeep) = (calling, called);
+            let initiation = a.initiate(cluster_key());
+            let (welcome, at_b) = b.respond(&initiation.hello, |_| None).unwrap();
+            let at_a = a.finish(initiation, &welcome).unwrap();
+            assert_eq!([at_a.upkeep, at_b.upkeep], [agreed; 2]);
         }
     }
 

@@ -7,6 +7,8 @@ use aws_lc_rs::constant_time::verify_slices_are_equal;
 use rand::rngs::OsRng;
 use rand::{RngCore, TryRngCore};
 
+use crate::parcel::Traffic;
+
 pub(crate) const TAG_BYTES: usize = 16;
 const SALT_BYTES: usize = 4;
 /// What [`SessionKeys::seal`] appends.
@@ -53,22 +55,93 @@ impl ClusterKey {
 /// the nonce, so no two share a nonce.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Channel {
-    /// The TCP connection for every stream but the background's. The handshake's initiator dials it at once.
-    Foreground,
-    /// The TCP connection for background traffic, which is dialled by whichever end first needs it.
-    BackgroundFromInitiator,
-    BackgroundFromResponder,
+    Connection(ConnectionId),
     Datagrams,
     /// The one packet that tells a peer that its credential is revoked.
     Notice,
 }
 
 impl Channel {
-    pub const CONNECTIONS: [Self; 3] = [
-        Self::Foreground,
+    fn code(self) -> u8 {
+        match self {
+            Self::Connection(id) => id.code(),
+            Self::Datagrams => 3,
+            Self::Notice => 4,
+        }
+    }
+}
+
+/// What a TCP connection is for, and which end of the handshake dials it. The foreground has every stream but the background's.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Slot {
+    ForegroundFromInitiator,
+    BackgroundFromInitiator,
+    BackgroundFromResponder,
+    ForegroundFromResponder,
+}
+
+impl Slot {
+    pub const ALL: [Self; 4] = [
+        Self::ForegroundFromInitiator,
         Self::BackgroundFromInitiator,
         Self::BackgroundFromResponder,
+        Self::ForegroundFromResponder,
     ];
+
+    pub fn of(traffic: Traffic, by_initiator: bool) -> Self {
+        match (traffic == Traffic::Background, by_initiator) {
+            (false, true) => Self::ForegroundFromInitiator,
+            (true, true) => Self::BackgroundFromInitiator,
+            (true, false) => Self::BackgroundFromResponder,
+            (false, false) => Self::ForegroundFromResponder,
+        }
+    }
+
+    pub fn is_background(self) -> bool {
+        matches!(
+            self,
+            Self::BackgroundFromInitiator | Self::BackgroundFromResponder
+        )
+    }
+
+    pub fn is_initiators(self) -> bool {
+        matches!(
+            self,
+            Self::ForegroundFromInitiator | Self::BackgroundFromInitiator
+        )
+    }
+}
+
+/// Tells one of a session's connections from all that it has had, or will have.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ConnectionId {
+    pub slot: Slot,
+    number: u8,
+}
+
+impl ConnectionId {
+    /// So many fit a channel's code, above the three bits for its kind.
+    pub const NUMBERS: u8 = 32;
+
+    pub fn new(slot: Slot, number: u8) -> Option<Self> {
+        (number < Self::NUMBERS).then_some(Self { slot, number })
+    }
+
+    pub fn number(self) -> u8 {
+        self.number
+    }
+
+    pub fn code(self) -> u8 {
+        self.number << 3 | [0, 1, 2, 5][self.slot as usize]
+    }
+
+    pub fn from_code(code: u8) -> Option<Self> {
+        let number = code >> 3;
+        Slot::ALL
+            .map(|slot| Self { slot, number })
+            .into_iter()
+            .find(|id| id.code() == code)
+    }
 }
 
 /// The two keys that a Noise handshake ends with, used with AES-256-GCM-SIV (RFC 8452).
@@ -143,7 +216,7 @@ impl SessionKeys {
 fn nonce(salt: [u8; SALT_BYTES], channel: Channel, number: u64) -> Nonce {
     let mut nonce = [0; 12];
     nonce[..SALT_BYTES].copy_from_slice(&salt);
-    nonce[SALT_BYTES..].copy_from_slice(&(number << 8 | channel as u64).to_le_bytes());
+    nonce[SALT_BYTES..].copy_from_slice(&(number << 8 | u64::from(channel.code())).to_le_bytes());
     Nonce::assume_unique_for_key(nonce)
 }
 
@@ -174,6 +247,20 @@ mod tests {
                 Some(&b"two mugs"[..])
             );
         }
+    }
+
+    #[test]
+    fn no_two_channels_share_a_nonce() {
+        let of_slot = |slot| (0..=u8::MAX).filter_map(move |it| ConnectionId::new(slot, it));
+        let ids = Vec::from_iter(Slot::ALL.into_iter().flat_map(of_slot));
+        assert!(
+            ids.iter()
+                .all(|id| ConnectionId::from_code(id.code()) == Some(*id))
+        );
+        let channels = ids.iter().map(|id| Channel::Connection(*id));
+        let channels = channels.chain([Channel::Datagrams, Channel::Notice]);
+        let codes = std::collections::BTreeSet::from_iter(channels.map(Channel::code));
+        assert_eq!(codes.len(), 4 * 32 + 2);
     }
 
     #[test]

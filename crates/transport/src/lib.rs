@@ -10,13 +10,15 @@
 //!
 //! A message may be of any size. A `giant` one has memory set apart for it, so that it crowds out no other.
 //!
-//! Whatever goes wrong with a link, the cure is the same: the link is reset, and the next message makes a new one.
+//! A link that falls silent or loses a connection is suspended, and resumes with the same keys. Whatever else goes wrong, the link
+//! is reset, and the next message makes a new one.
 //!
 //! Start reading at `peers`, which is what the node's loop calls. A `dial` is a link that is being made by a
-//! `handshake`, and a `link` is one that is up. Its `session` seals datagrams, and `stream` runs its connections.
+//! `handshake`, and a `link` is one that is up. Its `session` seals datagrams, and `stream` runs each of its `connections`.
 
 mod accept;
 mod allowance;
+mod connections;
 mod control;
 mod credential;
 mod dial;

@@ -1,14 +1,16 @@
-//! A link that is up: a session with one process, its datagrams and its TCP connections.
+//! A link: a session with one process, its datagrams and its TCP connections.
 
+use std::io::ErrorKind;
 use std::mem;
 use std::time::Duration;
 
 use tokio::net::TcpStream;
 use tokio::time::Instant;
 
+use crate::connections::{Connections, Makings};
 use crate::control::{Dropped, Gauge, Share};
-use crate::handshake::Agreement;
-use crate::keys::Channel;
+use crate::handshake::{Agreement, Upkeep};
+use crate::keys::{ConnectionId, Slot};
 use crate::liveness::{Liveness, Verdict, patience};
 use crate::outlet::{HeldFrame, Outlet, Route};
 use crate::packet::{MAX_PACKET_BYTES, SessionId};
@@ -16,7 +18,7 @@ use crate::parcel::{self, CLASSES, MAX_PREFIX_BYTES, PADDING, Traffic};
 use crate::path_mtu::PathMtu;
 use crate::session::{OVERHEAD_BYTES, Remarks, Session};
 use crate::shaping::Flow;
-use crate::stream::{Connection, FULL_FRAME_BYTES, Records};
+use crate::stream::{Connection, FULL_FRAME_BYTES};
 
 /// A stream with more than this waiting is full.
 pub(crate) const MAX_BACKLOG_BYTES: usize = 32 << 20;
@@ -28,22 +30,29 @@ const QUIET: Duration = Duration::from_millis(500);
 /// Datagrams that went missing during a longer pause may have been lost in an outage that is over. They are not counted
 /// as [loss](crate::loss), or every datagram would be sent twice for minutes after a data center rejoins.
 const LONGEST_COUNTED_PAUSE: Duration = Duration::from_secs(2);
-/// A link ends when it has carried nothing for this long, or is this old. So old keys do not stay in memory.
-const LONGEST_IDLE: Duration = Duration::from_secs(600);
+/// A link ends when it has carried nothing for this long, or is this old. So old keys do not stay in memory, and yet outlast an outage.
+const LONGEST_IDLE: Duration = Duration::from_hours(2);
 const LONGEST_LIFE: Duration = Duration::from_secs(24 * 3600);
 /// Small TCP packets cost speed, and the timeout may have had another cause. So large ones are tried again after this.
 const NARROW_FOR: Duration = Duration::from_secs(3600);
+/// A link that times out so many times in a row, each within so long of resuming, is reset. Its path may have grown longer.
+const MAX_RELAPSES: u8 = 3;
+const RELAPSE_WITHIN: Duration = Duration::from_secs(10);
 
 /// From half of the longest to all of it, so that links which were made together do not end together.
 fn life_of(SessionId([first, second, ..]): SessionId) -> Duration {
     LONGEST_LIFE - LONGEST_LIFE * u16::from_be_bytes([first, second]).into() / (2 << u16::BITS)
 }
 
-/// Why a link is reset.
+/// Why a link is suspended or reset.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Failure {
-    /// One of its TCP connections ended, or could not be made.
+    /// The peer has closed a connection.
     Closed,
+    /// A connection could not be made, or has stalled, although the path is not cut.
+    WithoutTcp,
+    /// A connection has timed out, and the path may be cut.
+    TimedOut,
     Silent,
     /// Too much waits for all peers together, and this one had the most.
     OutOfMemory,
@@ -85,15 +94,19 @@ pub(crate) struct Link {
     pub narrow_until: Option<Instant>,
     /// The parcels for the streams' next frames, by class.
     frames: [Vec<u8>; CLASSES.len()],
-    /// By channel.
-    connections: [Option<Connection>; Channel::CONNECTIONS.len()],
+    pub connections: Connections,
     /// What link shaping remembers of the foreground's connection, and of the background's.
     flows: [Flow; 2],
     made: Instant,
     last_sent: Instant,
     last_heard: Instant,
     last_datagram: Instant,
-    _counted: Share,
+    /// When it was last heard again after knocks had gone unanswered, and when it last resumed.
+    returned: Option<Instant>,
+    resumed: Option<Instant>,
+    relapses: u8,
+    /// Absent while it is suspended.
+    counted: Option<Share>,
 }
 
 impl Link {
@@ -127,11 +140,15 @@ impl Link {
             last_sent: now,
             last_heard: now,
             last_datagram: now,
-            _counted: outlet.control().share(Gauge::Links, 1),
+            returned: None,
+            resumed: None,
+            relapses: 0,
+            counted: Some(outlet.control().share(Gauge::Links, 1)),
             agreement,
         };
-        // Made at once, so that a large reply to a small request need not wait for a dial.
-        link.connection(Channel::Foreground, outlet);
+        if link.agreement.upkeep != Upkeep::OnDemand {
+            link.connect(Slot::ForegroundFromInitiator, outlet);
+        }
         link
     }
 
@@ -139,19 +156,94 @@ impl Link {
         self.liveness.round_trip()
     }
 
-    pub fn has_had_tcp(&self) -> bool {
-        let foreground = &self.connections[Channel::Foreground as usize];
-        foreground.as_ref().is_some_and(Connection::has_worked)
+    pub fn is_up(&self) -> bool {
+        self.counted.is_some()
     }
 
-    /// A connection has timed out. If datagrams have come meanwhile, the path is not cut, and may be dropping TCP's large
-    /// packets. Returns whether the next link is to avoid those.
-    pub fn note_timeout(&mut self, now: Instant) -> bool {
-        let is_path_up = now - self.last_datagram < patience(self.round_trip()) * 2 / 3;
-        if is_path_up {
-            self.narrow_until = Some(now + NARROW_FOR);
+    /// Says whether that may cure the failure. If not, the link must be reset.
+    pub fn suspend(&mut self, now: Instant, failure: Failure) -> bool {
+        let is_timeout = matches!(failure, Failure::Silent | Failure::TimedOut);
+        if is_timeout && self.is_up() {
+            let has_relapsed = self.resumed.is_some_and(|at| now - at < RELAPSE_WITHIN);
+            self.relapses = if has_relapsed { self.relapses + 1 } else { 0 };
         }
-        is_path_up
+        if !(is_timeout || matches!(failure, Failure::Closed | Failure::Cut))
+            || self.agreement.upkeep == Upkeep::Rigid
+            || self.relapses >= MAX_RELAPSES
+        {
+            return false;
+        }
+        // TCP would back off for as long as the silence lasts.
+        if failure != Failure::Closed {
+            self.connections.clear();
+        }
+        for traffic in CLASSES {
+            if self.carrier(traffic).is_none() {
+                self.frames[traffic as usize] = Vec::new();
+            }
+        }
+        // What is lost meanwhile says nothing of the path.
+        (self.counted, self.others_bytes, self.path) = (None, 0, PathMtu::new());
+        true
+    }
+
+    pub fn knock(&mut self, now: Instant, outlet: &mut Outlet) {
+        self.send_datagram(now, true, outlet);
+    }
+
+    pub fn resume(&mut self, now: Instant, outlet: &Outlet) {
+        (self.counted, self.resumed) = (Some(outlet.control().share(Gauge::Links, 1)), Some(now));
+        self.liveness.begin_again();
+        if self.agreement.upkeep == Upkeep::Ready
+            && self.agreement.is_initiator
+            && self.carrier(Traffic::Request).is_none()
+        {
+            self.flows[0].dial(now, self.route.shape);
+            self.connect(Slot::ForegroundFromInitiator, outlet);
+        }
+    }
+
+    /// Whether the next link is to send even small messages by stream, until that has worked.
+    pub fn leaves_tcp_in_doubt(&self) -> bool {
+        (self.doubts_tcp || self.connections.iter().next().is_some()) && !self.has_had_tcp()
+    }
+
+    fn has_had_tcp(&self) -> bool {
+        self.connections.iter().any(Connection::has_worked)
+    }
+
+    /// A connection has ended. Says what that makes of the link, unless it was not in use.
+    pub fn note_end(
+        &mut self,
+        now: Instant,
+        id: ConnectionId,
+        error: ErrorKind,
+        was_connected: bool,
+        outlet: &Outlet,
+    ) -> Option<Failure> {
+        let connection = self.connections.get(id)?;
+        let (has_worked, patience) = (connection.has_worked(), patience(self.round_trip()));
+        let is_path_up = now - self.last_datagram < patience * 2 / 3
+            && self.returned.is_none_or(|at| now - at > patience);
+        let failure = match error {
+            _ if !connection.is_in_use() => None,
+            ErrorKind::TimedOut if is_path_up => Some(Failure::WithoutTcp),
+            ErrorKind::TimedOut | ErrorKind::HostUnreachable | ErrorKind::NetworkUnreachable => {
+                Some(Failure::TimedOut)
+            }
+            _ if has_worked => Some(Failure::Closed),
+            _ => Some(Failure::WithoutTcp),
+        };
+        // Datagrams have come all along, so the path may be dropping TCP's large packets.
+        if failure == Some(Failure::WithoutTcp) && error == ErrorKind::TimedOut && was_connected {
+            self.narrow_until = Some(now + NARROW_FOR);
+            outlet.control().warn_of_stalled_connection(self.route.addr);
+        }
+        self.doubts_tcp &= !has_worked;
+        if matches!(failure, None | Some(Failure::Closed)) {
+            self.connections.remove(id);
+        }
+        failure
     }
 
     pub fn has_expired(&self, now: Instant) -> bool {
@@ -163,7 +255,6 @@ impl Link {
     pub fn queued_bytes_without_giants(&self) -> usize {
         self.connections
             .iter()
-            .flatten()
             .map(|connection| connection.queues().bytes())
             .sum()
     }
@@ -238,7 +329,7 @@ impl Link {
         };
         if verdict == Verdict::GiveUp {
             return Err(Failure::Silent);
-        } else if self.session.is_spent() {
+        } else if self.session.is_spent() || self.connections.are_spent() {
             return Err(Failure::Expired);
         }
         if has_messages || self.owes_datagram {
@@ -294,7 +385,11 @@ impl Link {
             traffic,
             parcel: mem::take(&mut self.frames[traffic as usize]),
         };
+        let needs_dial = self.carrier(traffic).is_none();
         let flow = &mut self.flows[usize::from(traffic == Traffic::Background)];
+        if needs_dial {
+            flow.dial(now, self.route.shape);
+        }
         let is_held = match (self.route.shape, flow.held_until()) {
             (Some(shape), _) => outlet.delay_frame(now, shape, flow, frame),
             // The shaping has been lifted, and this frame must not overtake those that it still holds.
@@ -319,7 +414,12 @@ impl Link {
             route,
             patience,
         ) = (frame, self.route, patience(self.round_trip()));
-        let connection = self.connection(self.channel_for(traffic), outlet);
+        if self.is_up() && self.carrier(traffic).is_none() {
+            self.connect(Slot::of(traffic, self.agreement.is_initiator), outlet);
+        }
+        let Some(connection) = self.carrier(traffic) else {
+            return outlet.control().count_dropped(Dropped::Unreachable);
+        };
         if connection.queues().backlog(traffic) > MAX_BACKLOG_BYTES {
             outlet.control().count_dropped(Dropped::QueueFull);
             return;
@@ -328,51 +428,37 @@ impl Link {
         connection.push(traffic, parcel, patience, outlet.control());
     }
 
-    /// If both ends dial for background traffic at once, each keeps to its own connection, and so to its order.
-    fn channel_for(&self, traffic: Traffic) -> Channel {
-        if traffic != Traffic::Background {
-            return Channel::Foreground;
-        }
-        let mut channels = [
-            Channel::BackgroundFromInitiator,
-            Channel::BackgroundFromResponder,
-        ];
-        channels.sort_by_key(|channel| !self.dials(*channel));
-        channels
-            .into_iter()
-            .find(|channel| self.connections[*channel as usize].is_some())
-            .unwrap_or(channels[0])
+    fn carrier(&self, traffic: Traffic) -> Option<&Connection> {
+        self.connections
+            .carrier(traffic, self.agreement.is_initiator)
     }
 
-    fn dials(&self, channel: Channel) -> bool {
-        self.agreement.is_initiator != (channel == Channel::BackgroundFromResponder)
+    fn with_makings<T>(
+        &mut self,
+        outlet: &Outlet,
+        make: impl FnOnce(&mut Connections, Makings) -> T,
+    ) -> T {
+        let makings = Makings {
+            agreement: &self.agreement,
+            addr: self.route.addr,
+            patience: patience(self.round_trip()),
+            is_narrow: self.narrow_until.is_some(),
+            surroundings: &outlet.surroundings,
+        };
+        make(&mut self.connections, makings)
     }
 
-    fn connection(&mut self, channel: Channel, outlet: &Outlet) -> &mut Connection {
-        let (peer, patience) = (
-            self.dials(channel).then_some(self.route.addr),
-            patience(self.round_trip()),
-        );
-        self.connections[channel as usize].get_or_insert_with(|| {
-            let records = Records::new(self.agreement.id, self.agreement.keys.clone(), channel);
-            Connection::start(
-                &outlet.surroundings,
-                records,
-                peer,
-                patience,
-                self.narrow_until.is_some(),
-            )
+    fn connect(&mut self, slot: Slot, outlet: &Outlet) {
+        self.with_makings(outlet, |connections, makings| {
+            _ = connections.start(slot, makings)
+        });
+    }
+
+    /// As [`Connections::accept`].
+    pub fn accept(&mut self, id: ConnectionId, socket: TcpStream, outlet: &Outlet) -> Option<bool> {
+        self.with_makings(outlet, |connections, makings| {
+            connections.accept(id, socket, makings)
         })
-    }
-
-    /// Takes a connection that the peer has dialled. Each channel is taken once, so a replay of one is refused.
-    pub fn accept(&mut self, channel: Channel, socket: TcpStream, outlet: &Outlet) -> bool {
-        !self.dials(channel)
-            && self
-                .connection(channel, outlet)
-                .awaited
-                .take()
-                .is_some_and(|it| it.send(socket).is_ok())
     }
 
     /// A record has come on one of the connections.
@@ -407,7 +493,9 @@ impl Link {
         }
         self.owes_datagram |= opened.remarks.is_knock;
         self.last_heard = now;
-        self.liveness.heard();
+        if self.liveness.heard() || !self.is_up() {
+            self.returned = Some(now);
+        }
         self.liveness.acknowledged(now, opened.acknowledged);
         if now - mem::replace(&mut self.last_datagram, now) <= LONGEST_COUNTED_PAUSE {
             outlet.losses[self.route.destination].add(now, opened.count);

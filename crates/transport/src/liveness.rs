@@ -2,7 +2,7 @@
 //!
 //! Every datagram acknowledges the latest that has come the other way. When datagrams go unacknowledged, the sender
 //! **knocks**: it sends a small datagram that the peer's transport answers at once. When nothing at all is heard
-//! through several knocks, the link is given up. Nothing here has a timer, so an idle link costs nothing.
+//! through several knocks, the link is suspended. Nothing here has a timer, so an idle link costs nothing.
 
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Liveness {
     /// Measured by the handshake. It can only fall afterwards, because an acknowledgement waits until the peer has
-    /// something to say. A path that grows much longer resets the link, and so is measured again.
+    /// something to say. A path that grows much longer fails until the link is reset, and so is measured again.
     round_trip: Duration,
     /// The datagram whose acknowledgement is being timed.
     timed: Option<u32>,
@@ -100,9 +100,14 @@ impl Liveness {
         }
     }
 
-    /// Something has come from the peer, by datagram or by stream.
-    pub fn heard(&mut self) {
-        self.silence = None;
+    /// Something has come from the peer, by datagram or by stream. Says whether a knock had gone unanswered.
+    pub fn heard(&mut self) -> bool {
+        self.silence.take().is_some_and(|it| it.knocks > 1)
+    }
+
+    /// What was sent before now is no longer waited for.
+    pub fn begin_again(&mut self) {
+        (self.timed, self.due, self.times_overdue) = (None, None, 0);
     }
 
     /// The peer has seen the last of the first `count` datagrams.

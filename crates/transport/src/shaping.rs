@@ -76,6 +76,13 @@ impl Flow {
         }
     }
 
+    /// The connection is dialled again, unless frames are still held for an earlier dial.
+    pub fn dial(&mut self, now: Instant, shape: Option<Shape>) {
+        if self.last_due.is_none_or(|due| due <= now) {
+            *self = Self::dialled(now, shape);
+        }
+    }
+
     pub fn held_until(&self) -> Option<Instant> {
         self.last_due
     }

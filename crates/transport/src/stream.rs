@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! connection = preamble record*      the dialler sends the preamble, and then both ends send records
-//! preamble   = session:u64 channel:u8 tag salt
+//! preamble   = session:u64 connection:u8 tag salt
 //! record     = length:u32 sealed(bytes frame_length:u32) tag salt
 //! ```
 //!
@@ -11,7 +11,7 @@
 //! one large frame is under way on a connection, so a reader never waits for memory while it holds some.
 //!
 //! An empty record is no frame. Each end begins with one, which shows the other that the connection works, and sends
-//! one whenever it has been quiet for a while.
+//! one whenever it has been quiet for a while, for as long as it has a use for the connection. That ends when neither has.
 //!
 //! Some paths drop large packets and tell nobody, and TCP then sends the same packet until it times out. On the
 //! connections that follow, that end sends only [small packets](NARROW_SEGMENT_BYTES).
@@ -27,16 +27,16 @@ use std::time::Duration;
 use nix::libc::{MSG_EOR, MSG_NOSIGNAL};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader, Interest};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader, Interest};
 use tokio::net::tcp::WriteHalf;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::task::AbortHandle;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::control::{Control, Gauge, Share};
 use crate::giant::{FrameMemory, unless_giant};
-use crate::keys::{Channel, SEAL_BYTES, SessionKeys};
+use crate::keys::{Channel, ConnectionId, SEAL_BYTES, SessionKeys};
 use crate::packet::SessionId;
 use crate::parcel::{CLASSES, Traffic};
 
@@ -51,6 +51,10 @@ const PIECE_BYTES: usize = 32 << 10;
 const LONGEST_STALL: Duration = Duration::from_secs(60);
 /// An idle connection carries an empty record this often, so that a firewall does not forget it.
 const LONGEST_QUIET: Duration = Duration::from_secs(20);
+/// An end has a use for a connection until this long after its last frame, in either direction.
+const IN_USE_FOR: Duration = Duration::from_secs(60);
+/// It then closes the connection, once the peer has sent nothing for this long.
+const CLOSE_AFTER: Duration = Duration::from_secs(25);
 /// The kernel takes no more than this ahead of what it can send, so that the classes' turns mean something.
 const UNSENT_BYTES: u32 = 64 << 10;
 /// With the headers of IPv6 and TCP, this fits the 576 bytes that a path must carry for a handshake.
@@ -64,9 +68,14 @@ pub(crate) enum Arrival {
         preamble: Preamble,
     },
     /// The frame is empty for a record that is only part of one.
-    Record { session: SessionId, frame: Frame },
+    Record {
+        session: SessionId,
+        id: ConnectionId,
+        frame: Frame,
+    },
     Closed {
         session: SessionId,
+        id: ConnectionId,
         error: io::Error,
         was_connected: bool,
     },
@@ -83,9 +92,9 @@ pub(crate) struct Frame {
 pub(crate) struct Preamble(pub [u8; 9 + SEAL_BYTES]);
 
 impl Preamble {
-    fn encode(session: SessionId, channel: Channel, keys: &SessionKeys) -> Vec<u8> {
-        let mut out = [&session.0[..], &[channel as u8]].concat();
-        keys.seal(channel, 0, &mut out, 9);
+    fn encode(session: SessionId, id: ConnectionId, keys: &SessionKeys) -> Vec<u8> {
+        let mut out = [&session.0[..], &[id.code()]].concat();
+        keys.seal(Channel::Connection(id), 0, &mut out, 9);
         out
     }
 
@@ -98,11 +107,11 @@ impl Preamble {
         )
     }
 
-    /// The connection's channel, if the preamble is genuine.
-    pub fn verify(&self, keys: &SessionKeys) -> Option<Channel> {
-        let channel = *Channel::CONNECTIONS.get(usize::from(self.0[8]))?;
-        keys.open(channel, 0, &mut self.0[9..].to_vec())
-            .map(|_| channel)
+    /// The connection's id, if the preamble is genuine.
+    pub fn verify(&self, keys: &SessionKeys) -> Option<ConnectionId> {
+        let id = ConnectionId::from_code(self.0[8])?;
+        keys.open(Channel::Connection(id), 0, &mut self.0[9..].to_vec())
+            .map(|_| id)
     }
 }
 
@@ -118,6 +127,7 @@ pub(crate) struct Surroundings {
 
 /// The node's end of one TCP connection, which a task runs. Dropping it closes the connection at once.
 pub(crate) struct Connection {
+    pub id: ConnectionId,
     outbox: Arc<Outbox>,
     task: AbortHandle,
     /// Until the peer has dialled a connection that is its to dial.
@@ -129,8 +139,34 @@ struct Outbox {
     is_filled: Notify,
     /// Whether a record has come from the peer. To have connected shows less, since a proxy may accept for it.
     has_heard: AtomicBool,
+    terms: Terms,
+    activity: Mutex<Activity>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Terms {
+    /// For its dial.
+    pub patience: Duration,
     /// Whether to send only small packets.
-    is_narrow: bool,
+    pub is_narrow: bool,
+    /// Whether it stays open while it carries nothing.
+    pub is_kept: bool,
+}
+
+struct Activity {
+    last_frame: Instant,
+    last_heard: Instant,
+    /// Part of a record has come. On a thin link the rest may take long.
+    is_reading: bool,
+}
+
+impl Activity {
+    fn note_record(&mut self, is_empty: bool) {
+        (self.last_heard, self.is_reading) = (Instant::now(), false);
+        if !is_empty {
+            self.last_frame = self.last_heard;
+        }
+    }
 }
 
 #[derive(Default)]
@@ -161,19 +197,10 @@ impl Connection {
         surroundings: &Surroundings,
         records: Records,
         peer: Option<SocketAddr>,
-        patience: Duration,
-        is_narrow: bool,
+        terms: Terms,
     ) -> Self {
-        let queues = Mutex::new(Queues {
-            patience,
-            ..Queues::default()
-        });
-        let outbox = Arc::new(Outbox {
-            queues,
-            is_filled: Notify::new(),
-            has_heard: AtomicBool::new(false),
-            is_narrow,
-        });
+        let (id, patience) = (records.id, terms.patience);
+        let outbox = Arc::new(Outbox::new(terms));
         let (awaited, accepted) = oneshot::channel();
         let (surroundings, its_outbox) = (surroundings.clone(), outbox.clone());
         let task = tokio::spawn(async move {
@@ -193,12 +220,14 @@ impl Connection {
                 .arrivals
                 .send(Arrival::Closed {
                     session,
+                    id,
                     error,
                     was_connected,
                 })
                 .await;
         });
         Self {
+            id,
             outbox,
             task: task.abort_handle(),
             awaited: peer.is_none().then_some(awaited),
@@ -209,6 +238,11 @@ impl Connection {
         self.outbox.has_heard.load(Relaxed)
     }
 
+    /// If not, nothing is lost with it.
+    pub fn is_in_use(&self) -> bool {
+        self.outbox.is_in_use()
+    }
+
     pub fn queues(&self) -> MutexGuard<'_, Queues> {
         self.outbox.queues()
     }
@@ -217,6 +251,7 @@ impl Connection {
         let mut queues = self.queues();
         queues.patience = patience;
         queues.push(traffic, parcel, control);
+        self.outbox.activity().last_frame = Instant::now();
         self.outbox.is_filled.notify_one();
     }
 }
@@ -229,10 +264,58 @@ impl Drop for Connection {
 }
 
 impl Outbox {
+    fn new(terms: Terms) -> Self {
+        let (now, patience) = (Instant::now(), terms.patience);
+        Self {
+            queues: Mutex::new(Queues {
+                patience,
+                ..Queues::default()
+            }),
+            is_filled: Notify::new(),
+            has_heard: AtomicBool::new(false),
+            terms,
+            activity: Mutex::new(Activity {
+                last_frame: now,
+                last_heard: now,
+                is_reading: false,
+            }),
+        }
+    }
+
     fn queues(&self) -> MutexGuard<'_, Queues> {
         self.queues
             .lock()
             .expect("nothing panics while it holds the queues")
+    }
+
+    fn activity(&self) -> MutexGuard<'_, Activity> {
+        self.activity
+            .lock()
+            .expect("nothing panics while it holds that")
+    }
+
+    fn is_in_use(&self) -> bool {
+        let has_frames = self.queues().by_class.iter().any(|it| it.bytes > 0);
+        let activity = self.activity();
+        self.terms.is_kept
+            || has_frames
+            || activity.is_reading
+            || activity.last_frame.elapsed() < IN_USE_FOR
+    }
+
+    /// Waits for something to write. Says whether that is an empty record, and fails if neither end has a use for the connection.
+    async fn rest(&self) -> io::Result<bool> {
+        let mut until = Instant::now() + LONGEST_QUIET;
+        while timeout_at(until, self.is_filled.notified()).await.is_err() {
+            if self.is_in_use() {
+                return Ok(true);
+            }
+            until = self.activity().last_heard + CLOSE_AFTER;
+            if until <= Instant::now() {
+                return Err(io::Error::other("it is unused"));
+            }
+        }
+        Ok(false)
     }
 }
 
@@ -301,17 +384,17 @@ impl Queues {
 pub(crate) struct Records {
     session: SessionId,
     keys: Arc<SessionKeys>,
-    channel: Channel,
+    id: ConnectionId,
     /// Of the last record.
     number: u64,
 }
 
 impl Records {
-    pub fn new(session: SessionId, keys: Arc<SessionKeys>, channel: Channel) -> Self {
+    pub fn new(session: SessionId, keys: Arc<SessionKeys>, id: ConnectionId) -> Self {
         Self {
             session,
             keys,
-            channel,
+            id,
             number: 0,
         }
     }
@@ -323,7 +406,8 @@ impl Records {
         let from = out.len();
         out.extend_from_slice(bytes);
         out.extend((frame_length as u32).to_le_bytes());
-        self.keys.seal(self.channel, self.number, out, from);
+        self.keys
+            .seal(Channel::Connection(self.id), self.number, out, from);
     }
 
     /// Returns the record's bytes and its `frame_length`.
@@ -341,7 +425,9 @@ impl Records {
         let mut record = vec![0; length];
         fill(socket, &mut record, longest_stall).await?;
         self.number += 1;
-        let plain = self.keys.open(self.channel, self.number, &mut record);
+        let plain = self
+            .keys
+            .open(Channel::Connection(self.id), self.number, &mut record);
         let (bytes, frame_length) = plain
             .and_then(<[u8]>::split_last_chunk)
             .ok_or(ErrorKind::InvalidData)?;
@@ -439,7 +525,7 @@ async fn dial(from: IpAddr, to: SocketAddr, records: &Records) -> io::Result<Tcp
     socket
         .write_all(&Preamble::encode(
             records.session,
-            records.channel,
+            records.id,
             &records.keys,
         ))
         .await?;
@@ -455,7 +541,8 @@ async fn serve(
 ) -> io::Result<std::convert::Infallible> {
     let _counted = surroundings.control.share(Gauge::Connections, 1);
     socket.set_nodelay(true)?;
-    if records.channel == Channel::Foreground {
+    let id = records.id;
+    if !id.slot.is_background() {
         // Sandboxed kernels may lack it, and a link works without.
         _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
     }
@@ -467,13 +554,16 @@ async fn serve(
     let read = async {
         let mut reading = BufReader::with_capacity(4 << 10, reading);
         loop {
+            outbox.activity().is_reading = !reading.fill_buf().await?.is_empty();
             let frame = reader.next(&mut reading).await?;
             outbox.has_heard.store(true, Relaxed);
+            let is_empty = frame.parcel.is_empty() && reader.large.is_none();
+            outbox.activity().note_record(is_empty);
             // An empty record is not passed on, or it would keep an idle link from ending.
-            if frame.parcel.is_empty() && reader.large.is_none() {
+            if is_empty {
                 continue;
             }
-            let arrival = Arrival::Record { session, frame };
+            let arrival = Arrival::Record { session, id, frame };
             surroundings
                 .arrivals
                 .send(arrival)
@@ -507,12 +597,8 @@ async fn write(
             SockRef::from(socket.as_ref()).set_tcp_user_timeout(Some(patience))?;
         }
         match out.is_empty() {
-            true => {
-                owes_record = timeout(LONGEST_QUIET, outbox.is_filled.notified())
-                    .await
-                    .is_err()
-            }
-            false if outbox.is_narrow => write_narrowly(socket.as_ref(), &out).await?,
+            true => owes_record = outbox.rest().await?,
+            false if outbox.terms.is_narrow => write_narrowly(socket.as_ref(), &out).await?,
             false => socket.write_all(&out).await?,
         }
     }
@@ -559,6 +645,34 @@ mod tests {
             lengths.extend(Some(frame.parcel.len()).filter(|length| *length > 0));
         }
         lengths
+    }
+
+    /// How many keepalives it sends, of ten at most, and after how many seconds it ends. The peer sends its own for so long.
+    async fn idle(is_kept: bool, peers_seconds: u64) -> (usize, u64) {
+        let (patience, is_narrow) = (Duration::ZERO, false);
+        let outbox = Arc::new(Outbox::new(Terms {
+            patience,
+            is_narrow,
+            is_kept,
+        }));
+        let (began, heard, mut keepalives) = (Instant::now(), outbox.clone(), 0);
+        tokio::spawn(async move {
+            for _ in 0..peers_seconds / LONGEST_QUIET.as_secs() {
+                sleep(LONGEST_QUIET).await;
+                heard.activity().note_record(true);
+            }
+        });
+        while keepalives < 10 && outbox.rest().await.is_ok() {
+            keepalives += 1;
+        }
+        (keepalives, began.elapsed().as_secs())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_ends_once_neither_end_has_a_use_for_it() {
+        assert_eq!(idle(false, 40).await, (2, 65));
+        assert_eq!(idle(false, 600).await, (2, 625));
+        assert_eq!(idle(true, 0).await, (10, 200));
     }
 
     #[tokio::test(start_paused = true)]

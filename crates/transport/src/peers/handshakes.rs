@@ -15,7 +15,7 @@ use crate::allowance::Allowance;
 use crate::control::Dropped;
 use crate::credential::Refusal;
 use crate::dial::{Dial, LONGEST_PAUSE};
-use crate::handshake::Agreement;
+use crate::handshake::{Agreement, Upkeep};
 use crate::keys::ClusterKey;
 use crate::link::{Failure, Link};
 use crate::packet::{HandshakePacket, Kind, SessionId};
@@ -34,6 +34,8 @@ const HELLOS_TO_HOLD: u32 = 2;
 const ADDRESSED_HELLOS: u32 = 6;
 /// After so many hellos without an answer, the log says what to look at.
 const HELLOS_TO_WARN: u32 = 20;
+/// So many of a node's links keep a connection ready. The rest cost nothing while they are idle, however many they are.
+const READY_LINKS: usize = 12;
 
 pub(super) struct Handshakes {
     /// Packets that wait for public-key work. Welcomes and the hellos from members' addresses go first, so a flood
@@ -107,6 +109,18 @@ impl Peers {
             if dial.note_hello(now) {
                 self.hellos_due.insert((dial.next_hello, addr));
             }
+            let tries = dial.hellos;
+            if tries == HELLOS_TO_WARN {
+                self.outlet.control().warn_of_silence(addr);
+            }
+            if self.knock(now, addr, tries) {
+                continue;
+            }
+            self.identity.upkeep = match self.links.len() + self.dials.len() <= READY_LINKS {
+                true => Upkeep::Ready,
+                false => Upkeep::OnDemand,
+            };
+            let dial = self.dials.get_mut(&addr).expect("it was just found");
             // The peer has just called, and is about to confirm. A hello now would only race with that.
             let is_fresh = |offer: &Offer| {
                 offer.agreement.peer.addr == addr
@@ -118,9 +132,6 @@ impl Peers {
                 && self.handshakes.offers.values().any(is_fresh)
             {
                 continue;
-            }
-            if dial.hellos == HELLOS_TO_WARN {
-                self.outlet.control().warn_of_silence(addr);
             }
             let cluster_key = self.cluster_keys.borrow()[0];
             // The member list may be out of date, and the address now be a seed's second one.
@@ -330,9 +341,7 @@ impl Peers {
     fn establish(&mut self, now: Instant, agreement: Agreement, round_trip: Duration) {
         let (addr, peer) = (agreement.peer.addr, (self.id_of)(&agreement.peer.name));
         self.control().note_credential(&agreement.credential);
-        if self.dials.get(&addr).is_some_and(Dial::is_stuck) {
-            self.hurry_dials(now);
-        }
+        self.hurry_dials_like(now, addr);
         self.reset(addr, Failure::Forgotten);
         self.handshakes
             .offers
@@ -360,10 +369,11 @@ impl Peers {
         self.send_waiting(now, addr);
     }
 
-    /// A cut may have healed. If few links crossed it, they come back together, since reads take detours until they all have.
-    fn hurry_dials(&mut self, now: Instant) {
+    /// The address has answered, so if its dial was stuck a cut may have healed. If few links crossed it, they come back together, since reads take detours until they all have.
+    pub(super) fn hurry_dials_like(&mut self, now: Instant, addr: SocketAddr) {
+        let was_stuck = self.dials.get(&addr).is_some_and(Dial::is_stuck);
         let is_rested = (self.handshakes.hurried).is_none_or(|at| now - at >= 2 * LONGEST_PAUSE);
-        if is_rested && self.dials.len() <= HELLOS_PER_TURN {
+        if was_stuck && is_rested && self.dials.len() <= HELLOS_PER_TURN {
             self.handshakes.hurried = Some(now);
             for (addr, dial) in self.dials.iter_mut().filter(|(_, it)| it.is_stuck()) {
                 dial.next_hello = now;
@@ -372,7 +382,7 @@ impl Peers {
         }
     }
 
-    fn send_waiting(&mut self, now: Instant, addr: SocketAddr) {
+    pub(super) fn send_waiting(&mut self, now: Instant, addr: SocketAddr) {
         self.shed(now, addr, false);
         for waiting in self
             .dials

@@ -2,6 +2,7 @@
 
 mod handshakes;
 mod receive;
+mod resuming;
 mod revocation;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -83,7 +84,7 @@ pub enum Event<'a> {
 /// A node's links to all its peers.
 ///
 /// A link belongs to the address that the peer advertises, and so to a process. Two processes can have one name
-/// while one replaces the other. An address has a link or a dial, and never both.
+/// while one replaces the other. An address has a link or a dial, and both only while that link is [suspended](resuming).
 pub struct Peers {
     identity: Identity,
     id_of: fn(&str) -> u64,
@@ -229,7 +230,7 @@ impl Peers {
         traffic: Traffic,
         message: &[u8],
     ) {
-        let Some(link) = self.links.get_mut(&addr) else {
+        let Some(link) = self.links.get_mut(&addr).filter(|it| it.is_up()) else {
             return self.send_without_link(addr, receiver, traffic, message);
         };
         if !mem::replace(&mut link.is_loaded, true) {
@@ -240,7 +241,7 @@ impl Peers {
             link.test();
             self.lose(receiver, traffic, message, Dropped::Unreachable);
         } else if let Err(failure) = link.send(traffic, message, &mut self.outlet) {
-            self.reset(addr, failure);
+            self.suspend(Instant::now(), addr, failure);
         }
     }
 
@@ -252,7 +253,7 @@ impl Peers {
         message: &[u8],
     ) {
         let addr = self.resolve(addr);
-        if self.links.contains_key(&addr) {
+        if self.links.get(&addr).is_some_and(|it| it.is_up()) {
             self.send_to(addr, receiver, traffic, message);
         } else if addr != self.identity.card.addr {
             let (now, control) = (Instant::now(), self.outlet.control());
@@ -333,13 +334,27 @@ impl Peers {
         };
         tracing::debug!(peer = link.agreement.peer.name, %addr, ?failure, "a link was reset");
         self.sessions.remove(&link.agreement.id);
-        self.report_reset(link.peer);
-        let mut dial = Dial::new(Instant::now(), link.round_trip());
-        dial.doubts_tcp = !link.has_had_tcp();
+        if link.is_up() {
+            self.begin_dial(addr, link.peer, link.round_trip(), &link.parcel);
+        }
+        let now = Instant::now();
+        let dial = self.dials.entry(addr);
+        let dial = dial.or_insert_with(|| Dial::new(now, link.round_trip()));
+        (dial.hellos, dial.next_hello) = (0, now);
+        dial.doubts_tcp = link.leaves_tcp_in_doubt();
         dial.narrow_until = link.narrow_until;
-        self.dials.insert(addr, dial);
-        for (traffic, message) in parcel::messages(&link.parcel) {
-            self.send_without_link(addr, Some(link.peer), traffic, message);
+        if dial.queued_bytes() > 0 {
+            self.hellos_due.insert((now, addr));
+        }
+    }
+
+    /// For a link that has just gone down, with the messages that were gathering for its next datagram.
+    fn begin_dial(&mut self, addr: SocketAddr, peer: u64, round_trip: Duration, parcel: &[u8]) {
+        self.report_reset(peer);
+        self.dials
+            .insert(addr, Dial::new(Instant::now(), round_trip));
+        for (traffic, message) in parcel::messages(parcel) {
+            self.send_without_link(addr, Some(peer), traffic, message);
         }
     }
 
@@ -369,7 +384,7 @@ impl Peers {
             };
             link.is_loaded = false;
             if let Err(failure) = link.flush(now, &mut self.outlet) {
-                self.reset(addr, failure);
+                self.suspend(now, addr, failure);
             }
         }
         self.send_hellos(now);

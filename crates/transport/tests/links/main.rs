@@ -6,5 +6,6 @@ mod hellos;
 mod network;
 mod paths;
 mod recovery;
+mod resuming;
 mod revocation;
 mod versions;
