@@ -497,7 +497,8 @@ impl Link {
             self.returned = Some(now);
         }
         self.liveness.acknowledged(now, opened.acknowledged);
-        if now - mem::replace(&mut self.last_datagram, now) <= LONGEST_COUNTED_PAUSE {
+        let last = mem::replace(&mut self.last_datagram, now);
+        if now - last <= LONGEST_COUNTED_PAUSE && outlet.discarded < Some(last) {
             outlet.losses[self.route.destination].add(now, opened.count);
         }
         let limit = self.path.limit();

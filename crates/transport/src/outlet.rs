@@ -31,6 +31,8 @@ pub(crate) struct Outlet {
     pub surroundings: Surroundings,
     /// By destination.
     pub losses: Vec<Loss>,
+    /// When the node last dropped what was waiting in its socket. That is no fault of any path.
+    pub discarded: Option<Instant>,
     /// By due time, and then in the order in which they came.
     held: BTreeMap<(Instant, u64), Held>,
     held_bytes: usize,
@@ -109,6 +111,7 @@ impl Outlet {
             socket,
             surroundings,
             losses,
+            discarded: None,
             held,
             held_bytes: 0,
             held_count: 0,

@@ -453,6 +453,7 @@ impl Peers {
     /// Drops the datagrams that are waiting, unopened.
     pub fn discard_datagrams(&mut self) {
         let control = self.control().clone();
+        self.outlet.discarded = Some(Instant::now());
         self.outlet
             .socket
             .discard(|| control.count_dropped(Dropped::Stale));

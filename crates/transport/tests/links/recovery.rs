@@ -61,6 +61,24 @@ async fn datagrams_that_were_lost_in_an_outage_do_not_make_a_link_send_everythin
 }
 
 #[tokio::test]
+async fn datagrams_that_a_node_drops_after_a_pause_do_not_make_it_send_everything_twice() {
+    let (mut a, mut b) = pair().await;
+    a.reaches(&mut b).await;
+    while b.control().dropped(Dropped::Stale) < 10 {
+        a.send(b.id, Traffic::Request, b"lost");
+        a.turn().await;
+        b.peers.discard_datagrams();
+    }
+    while a.received.len() < 1100 {
+        a.send(b.id, Traffic::Request, b"question");
+        a.run_with(&mut b, |b| !b.received.is_empty()).await;
+        b.received.clear();
+        b.send(a.id, Traffic::Request, b"answer");
+    }
+    assert_eq!(a.control().dropped(Dropped::Repeated), 0);
+}
+
+#[tokio::test]
 async fn a_peer_that_is_cut_off_costs_two_packets_a_second_and_is_reached_at_the_first_try_afterwards()
  {
     let (mut a, mut b) = pair().await;
