@@ -430,6 +430,11 @@ impl Page {
         )
         .is(peers.handshakes());
         self.counter(
+            "cartwheel_peer_resumptions_total",
+            "Times that a link came back with no handshake",
+        )
+        .is(peers.resumptions());
+        self.counter(
             "cartwheel_peer_link_resets_total",
             "Times that messages to a peer may have been lost",
         )
