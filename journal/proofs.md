@@ -117,7 +117,7 @@ Our checkouts, expiry and short contexts do not, so we wait for a sign, and thes
 
 ### A removed edit that looks stranded
 
-Two nodes that are cut off save *k* edits of one line, each in the place of the last, and draw fresh randomness *r*(1) to *r*(*k*). Each edit is read, and then removed through other nodes, of which the two hear nothing. Those may keep any older value of the line.
+The hypervisor gives no sign. Two nodes that are cut off save *k* edits of one line, each in the place of the last, and draw fresh randomness *r*(1) to *r*(*k*). Each edit is read, and then removed through other nodes, of which the two hear nothing. Those may keep any older value of the line.
 Now put the two back, clocks included, to just after edit *p*. Or put them back to just before it, and let the shop send it again, for which they draw *r*′(*p*). The line must end empty in the first history, and have the new edit in the second.
 
 The two nodes' states differ only in that draw. All other nodes have had the same inputs, so they have the same proof of a revert and the same old value. They must therefore tell *r*(*p*) from a fresh draw, for every *p*, [which takes Ω(*k*) bits](bug-revert-loses-a-write.md#why-no-fix-is-complete).

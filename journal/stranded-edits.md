@@ -20,7 +20,7 @@ The upper half of a commit's name is now the same for one life of the log.
 | it lies past the end of its life | An old disk, or a revert and a restart. The node tells all members the digests of that life's last changes, which the peer must have merged if it is an old disk. An edit from one of them that the peer lacks is proof |
 | it is older than the log | Nothing |
 
-The channel's findings and the hypervisor's count as proof too. A proof names the node's actors, of which its disk keeps the last 65,536, and the node takes new ones. [The proofs](proofs.md#a-stranded-edit) list what is left, and which of that is forced.
+The channel's findings count as proof too. A proof names the node's actors, of which its disk keeps the last 65,536, and the node takes new ones. [The proofs](proofs.md#a-stranded-edit) list what is left, and which of that is forced.
 
 ## Options
 
@@ -62,6 +62,9 @@ In the story a delete goes through an old disk, with a context that leaves out s
 | Name in the proof only what was numbered since the last cursor that the node recognised | It spares older edits, and is right unless there was a second revert. But a put has no time, a home that is no owner logs nothing, and a restart forgets the cursor. Each of those would lose a stranded edit, or fall back to today's rule |
 
 The first looked like the cure, until the two histories were written side by side.
+
+An independent check accepted the proof, and found a trigger that it did not cover. A node that its hypervisor tells of a revert numbers nothing more with its old actors, yet its proof named them, and revived the edit.
+Such a node now keeps no list of its actors. To drop the list only at the sign would not do, since a peer's cursor proves the same revert again later, and would name the new ones.
 
 ## On real processes
 

@@ -44,6 +44,8 @@ pub struct Settings {
     pub noted_w: Option<NotedW>,
     /// The last [`Output::Voucher`](crate::Output::Voucher) of any process with this name, since the machine was booted.
     pub voucher: Option<Voucher>,
+    /// The node has been [shown](crate::Node::set_generation) its hypervisor's count of reverts, so none can strand an edit.
+    pub is_told_of_reverts: bool,
     /// Set by the driver after [`Output::Replaced`](crate::Output::Replaced). The node then only hands over what its disk holds.
     pub is_executor: bool,
     /// Memory for recently used rows.
@@ -98,6 +100,7 @@ impl Settings {
             awaits: Awaits::NOBODY,
             noted_w: None,
             voucher: None,
+            is_told_of_reverts: false,
             is_executor: false,
             cache_bytes: 128 << 20,
             max_cart_bytes: DEFAULT_MAX_CART_BYTES,

@@ -65,6 +65,7 @@ impl Node {
     /// Call with every [`Node::stir`], if the hypervisor counts the snapshots that the machine has been resumed from. A change
     /// is taken for a revert, so no witness need remember the lost past.
     pub fn set_generation(&mut self, generation: u64) {
+        self.local.settings.is_told_of_reverts = true;
         if (self.generation.replace(generation)).is_none_or(|last| last == generation) {
             return;
         }

@@ -4,7 +4,7 @@
 use cartwheel_checker::{Change, OperationId, Read, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{
-    Cluster, Host, Kind, Revert, add, cart, millis, object, put, remove, seconds, set,
+    Cluster, Host, Kind, Revert, Shape, add, cart, millis, object, put, remove, seconds, set,
 };
 
 use crate::collisions::{keep_the_lost_past_from_a, revert_with_the_witness, snapshot_after};
@@ -221,16 +221,38 @@ fn a_deleted_version_that_looks_stranded_stays_so_after_an_earlier_revert() {
     delete_beside_an_old_disk(cluster, A);
 }
 
+/// How [`reverted_around_a_deleted_put`] ends.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Revival {
+    AfterThePut,
+    /// The same, and the hypervisor says so.
+    Announced,
+    /// The client sends it again.
+    BeforeThePut,
+}
+
 /// A and B save a second version in the place of the first, beyond a cut. It is later deleted through C, which is then on a disk that
-/// has only the first, with a context that leaves that out. A and B are then put back to just after the put. Or they are put back to
-/// just before it, and the client sends it again. C remembers what it has heard from them, so the heal proves the revert.
-pub fn reverted_around_a_deleted_put(key: &Key, is_put_again: bool) -> Cluster {
+/// has only the first, with a context that leaves that out. A and B are then put back.
+/// C remembers what it has heard from them, so the heal proves that.
+pub fn reverted_around_a_deleted_put(key: &Key, revival: Revival) -> Cluster {
+    let is_put_again = revival == Revival::BeforeThePut;
+    let show_generation = |cluster: &mut Cluster, generation| {
+        for host in [A, B].into_iter().filter(|_| revival == Revival::Announced) {
+            cluster.set_generation(host, generation);
+        }
+    };
     let put_second = |cluster: &mut Cluster, first| {
         cluster.save(A, key, put(Some(first), "second"));
         cluster.run_for(seconds(1));
     };
     let snapshot = |has_the_put: bool| {
-        let mut cluster = at_snapshot(&cart("k"), 1);
+        let shape = Shape {
+            nodes_per_dc: 1,
+            audit: false,
+            ..Shape::default()
+        };
+        let mut cluster = Cluster::settled(shape, 0);
+        show_generation(&mut cluster, 0);
         let nothing = cluster.read(A, key);
         let first = cluster.save(A, key, put(Some(nothing), "first"));
         cluster.run_for(seconds(2));
@@ -271,6 +293,7 @@ pub fn reverted_around_a_deleted_put(key: &Key, is_put_again: bool) -> Cluster {
     for host in [A, B] {
         cluster.revert(host, snapshot(!is_put_again).0, Revert::ClockGoesBack);
     }
+    show_generation(&mut cluster, 1);
     if is_put_again {
         put_second(&mut cluster, first);
     }
@@ -281,10 +304,20 @@ pub fn reverted_around_a_deleted_put(key: &Key, is_put_again: bool) -> Cluster {
 #[test]
 fn a_put_that_is_made_again_after_a_revert_is_kept_although_its_like_was_deleted() {
     let key = object("doc");
-    let [once, mut again] = [false, true].map(|it| reverted_around_a_deleted_put(&key, it));
+    let [once, mut again] = [Revival::AfterThePut, Revival::BeforeThePut]
+        .map(|it| reverted_around_a_deleted_put(&key, it));
     for host in [A, B, C] {
         assert_eq!(once.stored(host, &key), again.stored(host, &key));
     }
     let versions = in_the_end(&mut again, &key);
     assert_eq!(versions, "1 second", "a saved put is lost");
+}
+
+/// The nodes number nothing more with their old actors, so the put cannot have been made again.
+#[test]
+fn a_deleted_version_stays_so_after_a_revert_that_the_hypervisor_announces() {
+    let key = object("doc");
+    let mut cluster = reverted_around_a_deleted_put(&key, Revival::Announced);
+    let versions = in_the_end(&mut cluster, &key);
+    assert_eq!(versions, "nothing", "a deleted version is back");
 }

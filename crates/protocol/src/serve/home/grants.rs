@@ -127,7 +127,8 @@ pub(super) fn grant(
     let needs: SmallVec<[&Need; 1]> = new_writes.flat_map(|(write, _)| &write.needs).collect();
     turn.counters.actors_retired += issuer.make_room();
     let dots = issuer.issue(turn.partition_of(key), key, &row, &needs, turn.entropy);
-    if let Some(actor) = issuer.drawn.take() {
+    let may_strand = !turn.settings.is_told_of_reverts;
+    if let Some(actor) = issuer.drawn.take().filter(|_| may_strand) {
         turn.store.note_actor(turn.settings.level, actor);
     }
     let receipts = issuer.issue_receipts(key, &row, keyed as u64);

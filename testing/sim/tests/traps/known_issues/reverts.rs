@@ -9,7 +9,7 @@ use crate::collisions::{
     after_a_removal_with_a_read_from_before_a_revert, renewed_around_a_revert,
     revert_with_the_witness,
 };
-use crate::stranded_edits::reverted_around_a_deleted_put;
+use crate::stranded_edits::{Revival, reverted_around_a_deleted_put};
 
 #[test]
 #[should_panic = "a saved write is lost"]
@@ -84,7 +84,7 @@ fn a_set_keeps_its_line_although_no_node_can_learn_of_its_revert() {
 #[should_panic = "a deleted version is back"]
 fn a_version_that_is_deleted_through_an_old_disk_stays_so_after_a_revert() {
     let key = object("doc");
-    let mut cluster = reverted_around_a_deleted_put(&key, false);
+    let mut cluster = reverted_around_a_deleted_put(&key, Revival::AfterThePut);
     let versions = in_the_end(&mut cluster, &key);
     assert_eq!(versions, "nothing", "a deleted version is back");
 }
