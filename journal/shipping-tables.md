@@ -23,6 +23,17 @@ Rows moved one by one. Each was merged on the node's thread, logged, flushed and
 
 A salvage cannot tell an ingested table's age. So a table leaves out any gap in which the engine still has a deletion.
 
+## A write can replace a shipped row
+
+A write that found its row missing before the table came is stored over the shipped row. So until the survey is taken, a row on disk can shrink, and all of repair assumes that rows only grow.
+The shipment's own walk begins again afterwards and mends that, also after a crash. But a story that holds the fill showed a hole: if the source restarts, the shipment ends and the fill goes on.
+New walks then found the rows on disk, passed over them, and **earned a vote**. The node answered "no such cart" from its slots, and the next write made that true of its disk.
+
+- No walk now asks anything while its partition is being unloaded.
+- A pull looks rows up and does not scan, so it sees what a write would, unless the slot is evicted while an older read of the device says "missing". A row that a lookup finds meanwhile is therefore written again. Making pulls wait would have stopped all other partitions too.
+
+The story passed at first without the fix, since a walk scans only leaves that count some row. A busy node has one in every leaf.
+
 ## Measurements
 
 `bench/scenario at-size --keys 5000000 --parts empty-disk --memory-mib 0`: 619 MB in four partitions, and one core a node. The machine had a load average of 60 to 100, so trust counts more than times.

@@ -206,7 +206,9 @@ impl Walk {
         if let Some(asking) = self.ask_for_a_crate(turn, line) {
             return asking;
         }
-        if self.to_fetch.is_empty() && self.to_describe.is_empty() {
+        // Another walk's shipment may be putting rows on the disk, which writes can still replace.
+        let may_be_misled = turn.store.is_unloading(self.partition);
+        if may_be_misled || self.to_fetch.is_empty() && self.to_describe.is_empty() {
             return Asking::NothingToAsk;
         }
         if self.slices.len() >= MAX_SLICES && self.has_slice_ready() {

@@ -317,6 +317,7 @@ impl Store {
             let entry = Entry::of(&self.layout, id, stored.as_deref())
                 .ok_or_else(|| self.staging.damaged("a stored key cannot be decoded"))?;
             self.keys.misses += 1;
+            self.keep_found(id, stored.as_deref());
             self.keys.put(id, &entry, None);
         }
         Ok(self.keys.peek(id).expect("a sweep spares what is young"))

@@ -7,6 +7,8 @@
 //!
 //! After a crash in between, the survey is made as the disk is opened.
 //!
+//! Until 3, a write that has found its row missing may replace a shipped one. So nothing may count on a row that a scan finds meanwhile.
+//!
 //! The rows are in no [log of changes](super::changes), so that no peer reads them all again. Earlier cursors in the partition are
 //! therefore no good, and their peers compare trees instead.
 
@@ -131,6 +133,17 @@ impl Store {
             changed: BTreeMap::new(),
             stage: Stage::Noting(self.filling_batch(), crates),
         });
+    }
+
+    pub fn is_unloading(&self, partition: Partition) -> bool {
+        self.unloading.is_in(partition)
+    }
+
+    /// A row that a lookup has found may be counted on. So it is written again, over any earlier read that has missed it.
+    pub(super) fn keep_found(&mut self, id: RowId, stored: Option<&[u8]>) {
+        if self.unloading.is_in(id.partition) && stored.is_some() {
+            self.staging.set_copy(&layout::row_entry(id), stored);
+        }
     }
 
     pub fn take_unloaded(&mut self) -> Option<Unloaded> {

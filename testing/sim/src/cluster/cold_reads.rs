@@ -30,6 +30,8 @@ pub struct Device {
     /// If it hangs: the reads that end when it no longer does.
     stuck: Option<Vec<Event>>,
     last_read_ends: Time,
+    /// If a story holds them: the chores that make tables, each with its mount.
+    fills: Option<Vec<Event>>,
 }
 
 impl Device {
@@ -143,6 +145,39 @@ impl Cluster {
         device.memory.percent_cold.store(100, Relaxed);
     }
 
+    /// From now on, no table that the node is to make is begun. Until [`Cluster::end_fills`].
+    pub fn hold_fills(&mut self, host: Host) {
+        self.machines[host].device.fills = Some(Vec::new());
+    }
+
+    pub fn is_filling(&self, host: Host) -> bool {
+        (self.machines[host].device.fills.as_ref()).is_some_and(|it| !it.is_empty())
+    }
+
+    /// The tables that are held reach the disk, and the node is not told yet.
+    pub fn make_fills(&mut self, host: Host) {
+        let machine = &mut self.machines[host];
+        for event in machine.device.fills.iter_mut().flatten() {
+            if let Event::Read { read, .. } = event
+                && let PendingRead::ToMake(chore) = read
+            {
+                *read = PendingRead::Made(chore.perform(&machine.disk));
+            }
+        }
+    }
+
+    pub fn end_fills(&mut self, host: Host) {
+        for event in self.machines[host]
+            .device
+            .fills
+            .take()
+            .into_iter()
+            .flatten()
+        {
+            self.agenda.schedule(self.now, (host, event));
+        }
+    }
+
     /// Returns how long the reads that are under way will still take.
     pub(super) fn mend_reads(&mut self, host: Host) -> Duration {
         let device = &mut self.machines[host].device;
@@ -177,6 +212,12 @@ impl Cluster {
 
     pub(super) fn begin_read(&mut self, host: Host, read: Read) {
         let machine = &mut self.machines[host];
+        if let Some(fills) = &mut machine.device.fills
+            && read.chore.as_ref().is_some_and(|it| it.is_long)
+        {
+            let (mount, read) = (machine.mount, PendingRead::ToMake(read));
+            return fills.push(Event::Read { mount, read });
+        }
         let read = match self.rng.bool() {
             true => PendingRead::Made(read.perform(&machine.disk)),
             false => PendingRead::ToMake(read),

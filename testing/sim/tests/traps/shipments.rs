@@ -1,7 +1,7 @@
 //! A node that moves in takes a large partition by the table, while writes go on among its rows.
 
 use cartwheel_checker::Write;
-use cartwheel_protocol::Counters;
+use cartwheel_protocol::{Counters, Meaning};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, add, millis, seconds};
 
@@ -15,9 +15,13 @@ const C: Host = 2;
 
 /// Three owners of a partition of about 2 MB, which makes several tables.
 fn filled() -> (Cluster, Vec<Key>) {
+    filled_with_cache(1 << 20)
+}
+
+fn filled_with_cache(cache_bytes: usize) -> (Cluster, Vec<Key>) {
     let shape = Shape {
         nodes_per_dc: 1,
-        cache_bytes: 1 << 20,
+        cache_bytes,
         audit: false,
         ..Shape::default()
     };
@@ -116,6 +120,105 @@ fn a_shipment_goes_on_after_either_end_crashes_at_any_moment() {
         cluster.start(victim);
         cluster.wait(write);
         assert_has_all(&mut cluster, C, &keys);
+    }
+}
+
+/// Both were empty when they took their cursors in each other's logs.
+#[test]
+fn two_disks_that_are_refilled_together_do_not_seem_to_have_been_put_back() {
+    let (mut cluster, keys) = filled();
+    cluster.hold(|item| item.from == A && item.means(Meaning::AnswersPull));
+    for host in [B, C] {
+        cluster.wipe(host);
+        cluster.start(host);
+    }
+    cluster.run_for(seconds(3));
+    cluster.release();
+    write_until(&mut cluster, &keys, |it| votes(B)(it) && votes(C)(it));
+    assert_has_all(&mut cluster, C, &keys);
+    assert_eq!(
+        [B, C].map(|it| counted(&cluster, it, |it| it.log_forks)),
+        [0, 0]
+    );
+}
+
+/// C's only table is on its disk, and C has not been told. It has found the carts that are returned to be missing.
+fn in_a_fill() -> (Cluster, Vec<Key>, Vec<Key>) {
+    let (mut cluster, keys) = filled_with_cache(16 << 20);
+    cluster.wipe(C);
+    cluster.hold_fills(C);
+    cluster.start(C);
+    assert!(cluster.run_until(seconds(20), |it| it.is_filling(C)));
+    // A walk scans only the leaves that count some row.
+    let first = cart_bound_for(&cluster, &["a2"]);
+    for number in ROWS..ROWS + 300 {
+        cluster.save(B, &beside(&first, number), add("hat", 1));
+    }
+    // The repair that follows a read would bring the row.
+    cluster.hold_if_any(|item| item.to == C && item.means(Meaning::PushesRows));
+    let missed = Vec::from_iter(keys.iter().step_by(100).cloned());
+    cluster.read_any_copy();
+    missed.iter().for_each(|key| _ = cluster.read(C, key));
+    cluster.take_held();
+    cluster.release();
+    cluster.make_fills(C);
+    (cluster, keys, missed)
+}
+
+fn lacking_mugs(cluster: &Cluster, keys: &[Key]) -> usize {
+    let mug = "mug".repeat(200);
+    let lacks = |key: &&Key| !cluster.row_on_disk(C, key).has_line(mug.as_bytes());
+    keys.iter().filter(lacks).count()
+}
+
+/// Has writes replace shipped rows, and then lets the fill end, or C crash.
+fn write_over_shipped_rows(mut cluster: Cluster, keys: &[Key], missed: &[Key], crashes: bool) {
+    let has_vote = |it: &Cluster| it.node(C).unwrap().status().catching_up == 0;
+    assert_eq!(lacking_mugs(&cluster, keys), 0);
+    for key in missed {
+        cluster.save(
+            B,
+            key,
+            Write {
+                w: 3,
+                ..add("pen", 1)
+            },
+        );
+    }
+    assert!(lacking_mugs(&cluster, keys) > 0, "no row was replaced");
+    assert!(!has_vote(&cluster), "it votes with rows that have shrunk");
+    if crashes {
+        cluster.crash(C);
+        cluster.start(C);
+    }
+    cluster.end_fills(C);
+    assert!(cluster.run_until(seconds(30), has_vote));
+    // What it has merged reaches its disk, and nothing else does.
+    let cuts = cluster.isolate(&[C]);
+    cluster.run_for(millis(200));
+    assert_eq!(lacking_mugs(&cluster, keys), 0);
+    assert!((missed.iter()).all(|it| cluster.row_on_disk(C, it) == cluster.row_on_disk(B, it)));
+    cuts.into_iter().for_each(|it| cluster.mend(it));
+    assert_has_all(&mut cluster, C, keys);
+}
+
+#[test]
+fn a_shipped_row_that_a_write_replaces_is_mended_before_the_node_votes() {
+    for crashes in [false, true] {
+        let (cluster, keys, missed) = in_a_fill();
+        write_over_shipped_rows(cluster, &keys, &missed, crashes);
+    }
+}
+
+/// The shipment ends with its source's session, and the fill goes on. New walks would find the rows on disk.
+#[test]
+fn no_walk_passes_over_a_shipped_row_that_a_write_may_yet_replace() {
+    for crashes in [false, true] {
+        let (mut cluster, keys, missed) = in_a_fill();
+        cluster.restart(A);
+        cluster.restart(B);
+        cluster.run_for(seconds(15));
+        write_over_shipped_rows(cluster, &keys, &missed, crashes);
     }
 }
 

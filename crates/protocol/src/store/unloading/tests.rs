@@ -95,6 +95,23 @@ fn leaves_count_each_row_once_whenever_it_is_written_or_found_missing() {
     assert_leaves_are_right(&disk, &mut store);
 }
 
+/// A pull that has seen the row does not fetch it.
+#[test]
+fn a_shipped_row_that_has_been_seen_is_not_replaced_after_an_earlier_read_has_missed_it() {
+    let (disk, mut store, _, fill) = unloading(pack(&mut mugs()));
+    let mut hold = crate::store::Hold::new(cartwheel_disk::Urgency::Client);
+    (store.staging.cold).miss_entry(&layout::row_entry(store.id_of(&key(1))));
+    store.hold_misses(&mut hold, crate::Time::default());
+    let missed = store.take_read().unwrap().perform(&disk);
+    store.drop_unheld_reads();
+    fill.perform(&disk);
+    assert!(store.row(&key(1)).unwrap().has_line(b"mug"));
+    store.read_finished(missed);
+    store.keys.clear();
+    add(&mut store, 1, "pen", 1);
+    assert!(store.row(&key(1)).unwrap().has_line(b"mug"));
+}
+
 #[test]
 fn a_cursor_from_before_an_unloading_is_no_good_even_after_a_crash() {
     for crashes in [false, true] {
