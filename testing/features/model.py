@@ -100,6 +100,8 @@ class Shop:
         self.merged_away, self.merged_back = set(), set()
         # For each line that `max` or `plain` has put behind the shopper's: her writes at the time, its quantity, and whether by `max`.
         self.behind = {}
+        # The items that may be more than a plain sum in some cart. A take may leave such a line if a part of it has gone.
+        self.may_have_caveats: set[str] = set()
 
     def items(self, key):
         return {f: sum(writes.values()) for f, writes in self.lines[key].items()}
@@ -109,31 +111,31 @@ class Shop:
         for key, deadline in self.deadlines.items():
             if deadline and op["t0"] > deadline[1] + slack:
                 self.ends[key] = "expiry"
+                self.may_have_caveats |= self.lines[key].keys()
                 self.lines[key], self.deadlines[key] = {}, None
             elif deadline and op["t1"] > deadline[0] - slack and key in op["does"]:
                 return False
         return True
 
-    def selected(self, key: str, read: float | None, chosen: list[str] | None) -> dict[str, set]:
+    def selected(self, key: str, read: float | None, chosen: list[str] | None, answer: dict[str, int]) -> dict[str, set]:
         """The writes that a take gets, if it has the context of that read, or has chosen those lines."""
         taken = {}
         for f, writes in self.lines[key].items():
-            seen = set(writes) if read is None else set(writes) & self.seen[read].get(f, set())
-            if seen and (chosen is None or f in chosen):
+            page = writes if read is None else self.seen[read].get(f, {})
+            seen = writes.keys() & page.keys()
+            left, shown = sum(writes[it] for it in seen), sum(page.values())
+            has_one_behind = any((it, f) in self.behind for it in writes.keys() - seen)
+            stays = has_one_behind or left > shown or left < shown and f in self.may_have_caveats and f not in answer
+            if seen and not stays and (chosen is None or f in chosen):
                 taken[f] = seen
         return taken
-
-    def can_judge(self, op: dict) -> bool:
-        """It does not know what a take with a context makes of a line that waits behind another."""
-        word, key, *args = op["does"]
-        return not (word == "take" and args[0] and any((it, f) in self.behind for f, writes in self.lines[key].items() for it in writes))
 
     def apply(self, op):
         """Gives what is wrong with the answer, if anything."""
         (word, key, *args), answer, name = op["does"], op["ans"], op["t0"]
         lines, had = self.lines[key], {k for k in self.lines if self.lines[k]}
         if word == "read":
-            self.seen[name], deadline, shown = {f: set(writes) for f, writes in lines.items()}, self.deadlines[key], answer.get("expires_at")
+            self.seen[name], deadline, shown = {f: dict(writes) for f, writes in lines.items()}, self.deadlines[key], answer.get("expires_at")
             if answer["items"] != self.items(key) or answer.get("values"):
                 return "too little" if any(answer["items"].get(f, 0) < n for f, n in self.items(key).items()) else "too much", self.items(key)
             if bool(deadline) != bool(shown) or deadline and not deadline[0] - 0.05 < shown / 1000 < deadline[1] + 0.05:
@@ -144,7 +146,7 @@ class Shop:
             if word in ("add", "merge") and args[-1] and (deadline := self.deadlines[key]):  # a retry may lengthen a deadline, and no more
                 self.deadlines[key] = deadline[0], max(deadline[1], op["t1"] + args[-1])
             return ("other lines for a take's retry", self.done[op["id"]]) if word == "take" and answer["items"] != self.done[op["id"]] else None
-        taken = self.selected(key, *args) if word == "take" else {}
+        taken = self.selected(key, *args, answer["items"]) if word == "take" else {}
         sold = self.done[op.get("id", name)] = {f: sum(lines[f][it] for it in writes) for f, writes in taken.items()}
         if word == "take" and answer["items"] != sold:
             return "too little" if any(answer["items"].get(f, 0) < n for f, n in sold.items()) else "too much", sold
@@ -157,6 +159,7 @@ class Shop:
             if isinstance(answer, int) and answer != self.items(key)[args[0]]:
                 return "a wrong answer to HINCRBY", self.items(key)
         elif word == "set":
+            self.may_have_caveats |= {args[0]} if lines.get(args[0]) and args[1] else set()
             lines[args[0]] = {name: args[1]} if args[1] else {}
         elif word == "remove":
             lines[args[0]] = {it: n for it, n in lines.get(args[0], {}).items() if it not in self.seen[args[1]].get(args[0], ())}
@@ -173,6 +176,7 @@ class Shop:
                 if f in args[1].get("items", f):
                     has = self.items(key).get(f, 0)
                     brought = max(0, n - has) if "quantities" in args[1] else 0 if has and f in args[1].get("plain", ()) else n
+                    self.may_have_caveats |= {f} if brought < n or f in args[1].get("plain", ()) else set()
                     if brought < n:
                         self.behind[name, f] = set(lines[f]), n, "quantities" in args[1]
                     lines.setdefault(f, {})[name] = brought

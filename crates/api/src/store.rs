@@ -135,19 +135,24 @@ impl Store {
         }
     }
 
+    fn is_upgraded(&self) -> bool {
+        self.handle.level().of_protocol() >= Level::V13
+    }
+
     /// Refuses what a node of the last release could not take part in.
     pub fn ensure_upgraded(&self, what: &'static str) -> Result<(), Wrong> {
-        match self.handle.level().of_protocol() >= Level::V13 {
+        match self.is_upgraded() {
             true => Ok(()),
             false => Err(Wrong::NeedsUpgrade(what)),
         }
     }
 
     pub fn context(&self, key: &Key, found: &Found) -> String {
-        self.checker
-            .keys
-            .signer()
-            .sign_context(key.as_bytes(), &found.context())
+        let mut context = found.context();
+        if self.is_upgraded() {
+            context = context.with_caveats(&found.decoded);
+        }
+        (self.checker.keys.signer()).sign_context(key.as_bytes(), &context)
     }
 
     /// A write's token, and its updated context if it had one.

@@ -12,6 +12,7 @@
 //! field, and an add or a lowering replaces none.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -24,7 +25,8 @@ use crate::moves::among;
 use crate::row::{DEAD, Run, State};
 use crate::scratch::with_table;
 use crate::spans;
-use crate::{Lane, Malformed, Row, TAKINGS_FIELD, Timestamp};
+use crate::takings::Caveats;
+use crate::{Field, Lane, Malformed, Row, TAKINGS_FIELD, Timestamp};
 
 /// A field of this length or more is known by a hash of this length, so that a cart's context does not
 /// repeat its long names, and no shorter name can pass for a hash.
@@ -38,6 +40,7 @@ pub struct Context {
     pub deadline: Option<Timestamp>,
     /// The receipts of writes that may be on too few disks, in the protocol's own encoding. Mostly empty.
     pub records: Bytes,
+    pub(crate) caveats: Caveats,
 }
 
 impl Context {
@@ -109,6 +112,7 @@ impl Context {
             row: self.row.merge(&Self::of(news).row),
             deadline: self.deadline,
             records: self.records.clone(),
+            caveats: self.caveats.despite(news),
         }
     }
 
@@ -136,6 +140,17 @@ impl Context {
         let mut states = SmallVec::from_iter(fields.into_iter().filter_map(state_of));
         states.sort_unstable();
         states
+    }
+
+    /// Its [names](short_name) for the fields in which it saw any of these dots.
+    pub(crate) fn fields_among(&self, dots: &Row) -> BTreeSet<Field> {
+        let part = among(&self.row, dots);
+        BTreeSet::from_iter(part.labels.iter().map(|it| Field::from_slice(it.field)))
+    }
+
+    /// The part of a row that was not seen.
+    pub(crate) fn lacking(&self, row: &Row) -> Row {
+        row.without(&self.row)
     }
 
     /// The dots that were seen dead. A clear repeats their ends.
@@ -203,6 +218,7 @@ impl Context {
             },
             deadline: self.deadline,
             records: self.records.clone(),
+            caveats: self.caveats.clone(),
         }
     }
 
@@ -216,6 +232,7 @@ impl Context {
             },
             deadline: self.deadline,
             records: self.records.clone(),
+            caveats: self.caveats.clone(),
         }
     }
 

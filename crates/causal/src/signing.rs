@@ -8,12 +8,14 @@
 //! signed = base64url(version row mac)
 //!        | base64url(version time row mac)     a context with a deadline
 //!        | base64url(version length records [time] row mac)     either kind, with receipts
+//!        | base64url(version length caveats [length records] [time] row mac)     any of those, from level 13
 //! ```
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
 
 use crate::encoding::{put, take};
+use crate::takings::Caveats;
 use crate::{Context, Malformed, Row, Timestamp};
 
 const VERSION: u8 = 2;
@@ -22,7 +24,9 @@ const DATED_VERSION: u8 = 3;
 const WITH_RECORDS: u8 = 4;
 /// The same, from the builds of disk formats 4 and 5. Their records have no dots, and are passed over.
 const WITH_OLD_RECORDS: u8 = 2;
-const LAST_VERSION: u8 = DATED_VERSION + WITH_RECORDS;
+/// Added to any of those.
+const WITH_CAVEATS: u8 = 8;
+const LAST_VERSION: u8 = DATED_VERSION + WITH_RECORDS + WITH_CAVEATS;
 const MAC_BYTES: usize = 16;
 /// Few signed rows take more.
 const USUAL_BYTES: usize = 448;
@@ -67,7 +71,13 @@ impl Signer {
         let (has_records, is_dated) = (!context.records.is_empty(), context.deadline.is_some());
         let version =
             if is_dated { DATED_VERSION } else { VERSION } + WITH_RECORDS * u8::from(has_records);
+        let caveats = context.caveats.as_bytes();
+        let version = version + WITH_CAVEATS * u8::from(!caveats.is_empty());
         self.sign(version, Purpose::Context, key, |bytes| {
+            if !caveats.is_empty() {
+                put(bytes, caveats.len() as u64);
+                bytes.extend(caveats);
+            }
             if has_records {
                 put(bytes, context.records.len() as u64);
                 bytes.extend(&context.records);
@@ -81,10 +91,17 @@ impl Signer {
 
     pub fn verify_context(&self, key: &[u8], signed: &[u8]) -> Result<Context, BadSignature> {
         self.verify(Purpose::Context, key, signed, |mut version, mut bytes| {
-            let mut records = &[][..];
-            if version > DATED_VERSION {
+            let mut take_part = || {
                 let length = usize::try_from(take(&mut bytes)?).or(Err(Malformed))?;
-                records = bytes.split_off(..length).ok_or(Malformed)?;
+                bytes.split_off(..length).ok_or(Malformed)
+            };
+            let (mut caveats, mut records) = (&[][..], &[][..]);
+            if version >= WITH_CAVEATS {
+                caveats = take_part()?;
+                version -= WITH_CAVEATS;
+            }
+            if version > DATED_VERSION {
+                records = take_part()?;
                 (version, records) = match version < VERSION + WITH_RECORDS {
                     true => (version - WITH_OLD_RECORDS, &[][..]),
                     false => (version - WITH_RECORDS, records),
@@ -96,6 +113,7 @@ impl Signer {
             let mut context = Context::decode(bytes)?;
             context.deadline = deadline.map(Timestamp);
             context.records = records.to_vec().into();
+            context.caveats = Caveats::from_bytes(caveats);
             Ok(context)
         })
     }

@@ -18,6 +18,7 @@
 //! Below level 13 a checkout ends its lines at once, and the sweep [puts the rest back](Taking::putting_back) under new dots.
 
 mod ballots;
+mod caveats;
 mod selection;
 
 use std::cell::LazyCell;
@@ -27,6 +28,7 @@ use crate::moves::{among, meet};
 use crate::{Assignment, Change, Dot, MOVES_FIELD, Plan, Row, Span, TAKINGS_FIELD, Timestamp};
 use crate::{Dots, Lane, details_of, is_item};
 pub use ballots::{Ballot, Rival, Standing};
+pub(crate) use caveats::Caveats;
 pub use selection::Selection;
 
 /// A retry may come after two minutes, and then take a while.

@@ -60,6 +60,11 @@ impl View {
         Self::decode(label.value()).expect("only `encode` makes the label of a ticket")
     }
 
+    /// Whether the view in such a label is a merge's. It decodes only the rank.
+    pub fn is_of_a_merge(label: Label) -> bool {
+        (label.value().first_chunk()).is_some_and(|it| is_of_a_merge(u64::from_be_bytes(*it)))
+    }
+
     fn decode(bytes: &[u8]) -> Option<Self> {
         let rank = u64::from_be_bytes(*bytes.first_chunk()?);
         let (mut bytes, mut lane) = (bytes.get(16..)?, Lane(0));

@@ -123,6 +123,56 @@ fn a_checkout_that_lacks_what_its_context_saw_is_degraded() -> Result<()> {
 }
 
 #[test]
+fn a_checkout_beyond_a_split_leaves_the_lines_that_its_page_showed_otherwise() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
+    let (mut redis, [east, west]) = (
+        redis(&cluster)?,
+        &mut [NODE, "west-1"].map(|it| cluster.client(it)),
+    );
+    let before = json!({"hat": 5, "mug": 5, "pen": 5});
+    redis.call("HSET ada hat 5 mug 5 pen 5")?;
+    cluster.wait_for("every owner to have the cart", |_| {
+        anyhow::ensure!((east.replicas("carts/ada")?.iter()).all(|it| it.1 == before));
+        Ok(())
+    })?;
+    cluster.cut_off(&cluster.names_in("west"))?;
+    redis.pipeline(&["HSET ada mug 2", "HINCRBY ada hat -1"])?;
+    let page = east.cart("ada")?.json()?;
+    assert_eq!(page["items"], json!({"hat": 4, "mug": 2, "pen": 5}));
+    let seen = json!({"context": page["context"]});
+    let taken = post(west, "ada/take", "order", seen)?;
+    assert_eq!(
+        (&taken["items"], &taken["degraded"]),
+        (&json!({"pen": 5}), &json!(true))
+    );
+    cluster.heal()?;
+    cluster.wait_for("the other lines to be left", |_| {
+        let left = json!({"hat": 4, "mug": 2});
+        anyhow::ensure!((east.replicas("carts/ada")?.iter()).all(|it| it.1 == left));
+        Ok(())
+    })
+}
+
+#[test]
+fn a_checkout_leaves_a_line_that_was_waiting_behind_the_one_on_its_page() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
+    redis.pipeline(&["HSET ada mug 1 pen 1", "HSET guest mug 4"])?;
+    let early = http.cart("ada")?.json()?["context"].take();
+    post(http, "ada/merge-from/guest", "a", json!({"plain": ["mug"]}))?;
+    let page = http.cart("ada")?.json()?;
+    assert_eq!(page["items"], json!({"mug": 1, "pen": 1}));
+    (http.change("ada", &early, json!({"op": "remove", "item": "mug"}))?).json()?;
+    let taken = post(http, "ada/take", "b", json!({"context": page["context"]}))?;
+    assert_eq!(taken["items"], json!({"pen": 1}));
+    assert_eq!(redis.say("HGETALL ada")?, "[mug 4]");
+    Ok(())
+}
+
+#[test]
 fn a_checkout_through_redis_keeps_its_place_and_can_be_retried_over_http() -> Result<()> {
     let cluster = three_nodes()?;
     let (mut redis, http) = (redis(&cluster)?, &mut cluster.client("west-1"));

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use crate::context::short_name;
+use crate::labels::Kind;
 use crate::moves::among;
 use crate::{Context, Field, Line, Row, Span, Value, details_of, is_item, item_detailed_by};
 
@@ -24,47 +26,60 @@ impl Selection {
         (self.context.as_ref()).map_or_else(Row::default, |it| it.dots().without(&it.dead()))
     }
 
-    /// `all` has the cart's contents, and none of its bookkeeping.
-    pub fn among(&self, all: Row, request: &[u8; 16]) -> Row {
-        let fields = Vec::from_iter(all.fields_under(&[]).map(Field::from_slice));
-        let seen = (self.context.as_ref()).map(|_| all.and_twins(&self.needs()));
-        let unseen_in = |part: &Row| match &seen {
-            Some(seen) => Row::killing(part.live_spans()).without(seen),
-            None => Row::default(),
+    /// `all` has the contents of the `cart`, and none of its bookkeeping.
+    pub fn among(&self, all: Row, cart: &Row, request: &[u8; 16]) -> Row {
+        let (context, needs) = (self.context.as_ref(), self.needs());
+        let unseen = context.map(|_| all.without(&all.ended()).without(&all.and_twins(&needs)));
+        let unseen = unseen.unwrap_or_default();
+        let changed = BTreeSet::from_iter(unseen.labels.iter().map(|it| it.field));
+        let seen = all.before(&unseen);
+        let shown = seen.without(&seen.waiting_standbys());
+        let described = BTreeSet::from_iter(shown.fields_under(&details_of(&[])));
+        // A write that the cart lacks may have replaced or lowered those that it has.
+        let behind = context.map(|it| it.fields_among(&needs.without(&cart.and_twins(cart))));
+        let behind = behind.unwrap_or_default();
+        let is_as_seen = |field: &[u8]| {
+            context.is_none_or(|context| {
+                let details = details_of(field);
+                let has_details = || described.contains(&*details) || !context.has_field(&details);
+                !([field, &details].iter()).any(|it| behind.contains(&*short_name(it)))
+                    && (context.caveats.agree_with(&seen, field)).unwrap_or_else(has_details)
+            })
         };
         // The fields of another type make sense only together.
-        let is_other = |it: &[u8]| !is_item(it) && item_detailed_by(it).is_none();
-        let others = all.only_fields(all.fields_under(&[]).filter(|it| is_other(it)));
-        let takes_others =
-            self.items.is_none() && !self.only_a_hash && unseen_in(&others).is_empty();
-        let (mut kept, mut later, mut copies) = (BTreeSet::new(), Vec::new(), Vec::new());
-        if !takes_others {
-            kept.extend(others.fields_under(&[]).map(Field::from_slice));
-        }
-        for field in fields
-            .iter()
-            .filter(|it| self.is_partial() && is_item(it) && all.has_line(it))
-        {
-            let line = all.only_fields([&field[..]].into_iter());
-            let unseen = unseen_in(&line);
-            let is_chosen = (self.items.as_ref()).is_none_or(|it| it.contains(field));
-            if is_chosen && unseen.is_empty() {
+        let is_other = |it: &&[u8]| !is_item(it) && item_detailed_by(it).is_none();
+        let takes_others = self.items.is_none()
+            && !self.only_a_hash
+            && behind.is_empty()
+            && !changed.iter().any(is_other)
+            && all.fields_under(&[]).filter(is_other).all(is_as_seen);
+        let others = all.fields_under(&[]).filter(is_other);
+        let mut kept = Vec::from_iter(others.filter(|_| !takes_others).map(Field::from_slice));
+        let (mut later, mut copies) = (Vec::new(), Vec::new());
+        for field in (all.fields_under(&[])).filter(|it| self.is_partial() && is_item(it)) {
+            let details = details_of(field);
+            let is_wanted =
+                (self.items.as_ref()).is_none_or(|it| it.contains(field)) && is_as_seen(field);
+            if is_wanted && !changed.contains(field) && !changed.contains(&details[..]) {
                 continue;
             }
-            let details = details_of(field);
-            if is_chosen && has_only_grown(&line, field, &unseen) {
+            let line = is_wanted.then(|| all.only_fields([field].into_iter()));
+            let added = line.and_then(|it| growth(&it, field, &unseen));
+            if let Some(added) = added {
                 // The units that stay keep the details, so the checkout gets a copy.
-                copies.extend(all.assignments(&details).map(|(dots, value)| {
+                let own = shown.only_fields([&details[..]].into_iter());
+                copies.extend(own.live_runs().map(|(label, dots)| {
                     let name = [&request[..], &dots.first().to_bytes()].concat();
-                    Row::assigning(&details, value, Span::named_after(&name))
+                    let value = label.for_another_cart().value();
+                    Row::live_as(&details, label.kind, value, Span::named_after(&name))
                 }));
-                later.push(unseen);
+                later.push(added);
             } else {
-                later.push(Row::killing(line.live_spans()));
+                kept.push(field.into());
             }
-            kept.extend([field.clone(), details]);
+            kept.push(details);
         }
-        let staying = all.only_fields(kept.iter().map(|it| &it[..]).filter(|it| !is_item(it)));
+        let staying = all.only_fields(kept.iter().map(|it| &it[..]));
         later.push(Row::killing(staying.live_spans()));
         let later = Row::merge_all(&mut later);
         match later.is_empty() {
@@ -74,19 +89,18 @@ impl Selection {
     }
 }
 
-/// Whether a line is the sum of what was seen of it and of what was not, and some of each.
-fn has_only_grown(line: &Row, field: &[u8], unseen: &Row) -> bool {
+/// The part of a line that was not seen, if the line is the sum of that and the rest, and some of each.
+fn growth(line: &Row, field: &[u8], unseen: &Row) -> Option<Row> {
     let number = |part: &Row| match part.line(field).as_ref().map(Line::value) {
         Some(Value::Number(number)) => i128::from(number),
         _ => 0,
     };
     let seen = line.before(unseen);
     let rest = line.merge(&line.ending_of(&Row::killing(seen.live_spans())));
-    let is_lowered = among(line, unseen)
-        .labels
-        .has_any(crate::labels::Kind::takes);
+    let added = among(line, unseen);
+    let is_lowered = added.labels.has_any(Kind::takes);
     let [seen, rest] = [&seen, &rest].map(number);
-    !is_lowered && seen > 0 && rest > 0 && seen + rest == number(line)
+    (!is_lowered && seen > 0 && rest > 0 && seen + rest == number(line)).then(|| added.seen())
 }
 
 #[cfg(test)]
@@ -105,7 +119,8 @@ mod tests {
             context: Some(Context::of(&mug.seen().merge(&pen))),
             ..Selection::default()
         };
-        let taken = selection.among(mug.merge(&pen), &[0; 16]);
+        let cart = mug.merge(&pen);
+        let taken = selection.among(cart.clone(), &cart, &[0; 16]);
         assert_eq!(Vec::from_iter(taken.items()), [(&b"pen"[..], 1)]);
     }
 }

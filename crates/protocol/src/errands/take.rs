@@ -18,7 +18,7 @@ pub fn time_of(found: &Found, own_time: Timestamp) -> Timestamp {
 
 impl Checkout {
     pub(super) fn lines_in(&self, cart: &Row) -> Row {
-        self.selection.among(contents(cart), &self.request)
+        self.selection.among(contents(cart), cart, &self.request)
     }
 
     /// The write that removes `lines` with their `records`. A retry writes again, since the first attempt's may not have been saved.
