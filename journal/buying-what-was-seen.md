@@ -42,7 +42,7 @@ A line now stays if the copy lacks any dot that the context has in it. That may 
 |---|---|
 | Leave a line if any dot of it has ended | A second tab could not buy the rest of a line, and tidying up old sets would make a checkout skip it |
 | Put the dots that mask others in the context | Built, and dropped. Each counterexample needed one more kind of dot, and the last row has the same dots on both sides |
-| **Put in a hash of what each such line showed** | Chosen: `causal/src/takings/caveats.rs`. It takes 8 bytes for a line that is no plain sum, and nothing for the rest |
+| **Put in what each such line showed** | Chosen: `causal/src/takings/caveats.rs`. It takes 8 bytes for a line that is no plain sum, and nothing for the rest |
 
-A context from before `upgrade finish` has no caveats, since the last release could not read it. The context that a write returns has none for the lines that it edited.
+A context from before `upgrade finish` has no caveats, since the last release could not read it. The context that a write returns keeps them, raised by what it added. At first any edit dropped its line's, and an independent reading broke that.
 The search of features no longer ends a history at such a checkout. Its model allows a line with a caveat to stay once a part of it has gone.

@@ -112,7 +112,7 @@ impl Context {
             row: self.row.merge(&Self::of(news).row),
             deadline: self.deadline,
             records: self.records.clone(),
-            caveats: self.caveats.despite(news),
+            caveats: self.caveats.updated(news),
         }
     }
 

@@ -14,9 +14,13 @@ fn price(cents: u32) -> Change {
     Change::Set { field, value }
 }
 
-/// The context goes through the shopper's hands.
 fn take(page: &Row, copy: &Row) -> Row {
-    let (signer, context) = (Signer::new([7; 32]), Context::of(page).with_caveats(page));
+    take_with(Context::of(page).with_caveats(page), copy)
+}
+
+/// The context goes through the shopper's hands.
+fn take_with(context: Context, copy: &Row) -> Row {
+    let signer = Signer::new([7; 32]);
     let signed = signer.sign_context(b"ada", &context);
     let selection = Selection {
         context: Some(signer.verify_context(b"ada", signed.as_bytes()).unwrap()),
@@ -76,6 +80,28 @@ fn what_is_left_of_a_plain_line_is_sold() {
     cart.write(1, &first, &[remove("mug")]);
     assert_eq!(cart.mugs(), Some(Value::Number(1)));
     assert_eq!(take(&page, &cart.row).quantity(b"mug"), 1);
+}
+
+/// Her page has the later of two sets, which another device then removes.
+#[test]
+fn the_context_that_her_own_edit_returns_buys_no_more_than_she_expects() {
+    let edits = [
+        (add("mug", 1), 3, 0),
+        (price(5), 2, 0),
+        (set("mug", 4), 4, 4),
+    ];
+    for (edit, expected, after_the_removal) in edits {
+        let (mut cart, nothing) = (Cart::default(), &Row::default());
+        cart.write(1, nothing, &[set("mug", 5), price(899)]);
+        let later = cart.write(2, nothing, &[set("mug", 2), price(899)]);
+        let page = cart.row.clone();
+        let own = cart.write(3, &page, &[edit]);
+        let context = Context::of(&page).with_caveats(&page).updated(&own);
+        let sold = |cart: &Cart| take_with(context.clone(), &cart.row).quantity(b"mug");
+        assert_eq!(sold(&cart), expected);
+        cart.write(2, &later, &[remove("mug")]);
+        assert_eq!(sold(&cart), after_the_removal);
+    }
 }
 
 #[derive(Debug, Clone)]

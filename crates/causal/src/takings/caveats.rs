@@ -1,17 +1,17 @@
 //! What a context says of the few lines whose dots do not tell what they showed.
 //!
 //! Most lines are a plain sum, and no part of their writes shows more than all of them. In the others one write masks another, or has
-//! replaced it and left the cart. For each of those a context has a **caveat**: a hash of what the line showed.
+//! replaced it and left the cart. For each of those a context has a **caveat**: what the line, or its details, showed.
 //!
 //! ```text
-//! caveats = (field:4 shown:4)*        in order; both are hashes
+//! caveats = (field:4 shown:4)*        in order; a name or a text is hashed
 //! ```
 
 use crate::bundles::Bundle;
 use crate::labels::{Kind, Label};
 use crate::row::State;
 use crate::view::View;
-use crate::{Context, Line, Row, Value, details_of, item_detailed_by, whole_number};
+use crate::{Context, Line, Row, Value, whole_number};
 
 type Hash = [u8; 4];
 
@@ -27,20 +27,29 @@ impl Caveats {
         Self(bytes.as_chunks().0.as_chunks().0.to_vec())
     }
 
-    /// Whether a line shows in `part` what it did. `None` if it has no caveat.
+    /// Whether a field shows in `part` what it did. `None` if it has no caveat.
     pub fn agree_with(&self, part: &Row, field: &[u8]) -> Option<bool> {
         let name = (!self.0.is_empty()).then(|| hash(field))?;
         self.0.binary_search_by_key(&name, |it| it[0]).ok()?;
         Some(self.0.binary_search(&[name, shown(part, field)]).is_ok())
     }
 
-    /// Those that still hold after the client's own write.
-    pub fn despite(&self, news: &Row) -> Self {
-        let fields = news.labels.iter().filter(|_| !self.0.is_empty());
-        let mut edited = Vec::from_iter(fields.map(|it| hash(line_of(it.field))));
-        edited.sort_unstable();
-        let left = (self.0.iter()).filter(|it| edited.binary_search(&it[0]).is_err());
-        Self(left.copied().collect())
+    /// As they are after the client's own write. A field that it has replaced needs none, and one that it has added to shows more.
+    pub fn updated(&self, news: &Row) -> Self {
+        let mut all = self.0.clone();
+        for label in news.labels.iter().filter(|_| !self.0.is_empty()) {
+            let name = hash(label.field);
+            if label.kind == Kind::Superseded {
+                all.retain(|it| it[0] != name);
+            } else if label.kind == Kind::Units && news.assignments(label.field).next().is_none() {
+                let added = news.quantity(label.field) as u32;
+                for [_, shown] in all.iter_mut().filter(|it| it[0] == name) {
+                    *shown = u32::from_be_bytes(*shown).wrapping_add(added).to_be_bytes();
+                }
+            }
+        }
+        all.sort_unstable();
+        Self(all)
     }
 }
 
@@ -61,8 +70,8 @@ impl Context {
         let omitted = labels.has_any(Kind::takes).then(|| self.lacking(cart));
         let omitted = omitted.iter().flat_map(|it| it.labels.iter());
         let lowered = omitted.filter(|it| it.kind.takes()).map(|it| it.field);
-        let lines = fields.map(|it| it.0).chain(lowered).map(line_of);
-        let mut caveats = Vec::from_iter(lines.map(|it| [hash(it), shown(cart, it)]));
+        let fields = fields.map(|it| it.0).chain(lowered);
+        let mut caveats = Vec::from_iter(fields.map(|it| [hash(it), shown(cart, it)]));
         caveats.sort_unstable();
         caveats.dedup();
         self.caveats = Caveats(caveats);
@@ -83,20 +92,14 @@ fn is_plain<'a>(mut labels: impl Iterator<Item = Label<'a>> + Clone) -> bool {
     })
 }
 
-fn line_of(field: &[u8]) -> &[u8] {
-    item_detailed_by(field).unwrap_or(field)
-}
-
 fn hash(bytes: &[u8]) -> Hash {
     *(blake3::hash(bytes).as_bytes().first_chunk()).expect("a hash is longer")
 }
 
-/// A line's value and details.
 fn shown(row: &Row, field: &[u8]) -> Hash {
-    let of = |field| match row.line(field).as_ref().map(Line::value) {
-        None => Hash::default(),
-        Some(Value::Number(number)) => hash(number.to_string().as_bytes()),
+    match row.line(field).as_ref().map(Line::value) {
+        None => i32::MIN.to_be_bytes(),
+        Some(Value::Number(number)) => (number as u32).to_be_bytes(),
         Some(Value::Bytes(text)) => hash(text),
-    };
-    hash([field, &details_of(field)].map(of).as_flattened())
+    }
 }
