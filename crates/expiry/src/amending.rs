@@ -12,7 +12,7 @@ use super::records::{FIELDS, Lapse, Lifetime, Record, is_involved, later, may_ha
 use super::stamping::{Renewal, latest_birth, lines};
 use super::steps::Step;
 use super::timeline::{Timeline, common};
-use super::{DEADLINE, Deadline};
+use super::{DEADLINE, Deadline, Given};
 
 /// What a home tells its replicas of its own copy, for them to check.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -59,7 +59,7 @@ pub fn doubts(copy: &Row, delta: &Row, home: Belief, clock: impl FnOnce() -> Tim
     if !elsewhere && !is_involved(copy) && !is_involved(delta) {
         return false;
     }
-    if Lifetime::all_in(delta).any(|(dots, it)| it.addendum(dots, copy).is_some()) {
+    if Lifetime::all_in(delta).any(|(_, it)| it.drops_to_list(copy).is_some()) {
         return true;
     }
     let ends_a_merge = delta.has_moves();
@@ -158,6 +158,7 @@ pub struct Review<'a> {
     /// Unless it came from a read, or from an earlier attempt.
     pub stamp: Option<Stamp>,
     pub renewal: Option<&'a Renewal>,
+    pub given: Option<Given>,
     /// The dots that it ends before it makes a line.
     pub ends_first: &'a Row,
     /// The deadlines that it has seen, if it clears the cart. It has spared them if one may have passed.
@@ -200,9 +201,8 @@ impl Review<'_> {
     }
 
     fn signs(&self, dropped: &Row, copies: &Row) -> Row {
-        let addenda =
-            Lifetime::all_in(self.delta).filter_map(|(dots, it)| it.addendum(dots, copies));
-        let mut signs = Vec::from_iter(addenda.map(|it| it.at_its_own_dot()));
+        let addendum = self.given.and_then(|it| it.addendum(self.delta, copies));
+        let mut signs = Vec::from_iter(addendum.map(|it| it.at_its_own_dot()));
         if self.renewal.is_none() {
             // A deadline whose lines have all ended was given to a cart that may have been emptied meanwhile. If that cart has
             // another line, it counts as given now, and the removal of that line will find it.

@@ -28,6 +28,25 @@ pub(super) enum Footing {
     Renews(Dot),
 }
 
+/// The deadline that a write gives. It may repeat others.
+#[derive(Debug, Clone, Copy)]
+pub struct Given {
+    pub(super) dots: Span,
+    pub(super) read_was_degraded: bool,
+}
+
+impl Given {
+    /// What it has yet to list, now that its `delta` has been saved on these `copies`. A healthy cluster saves no addendum: one
+    /// leaves a dead run for good, and a busy cart's renewals often race with a clear.
+    pub(super) fn addendum(self, delta: &Row, copies: &Row) -> Option<Addendum> {
+        let (_, own) = Lifetime::all_in(delta).find(|it| it.0 == self.dots)?;
+        let drops = (own.drops_to_list(copies))
+            .filter(|_| self.read_was_degraded || own.has_missed(Sign::Flag, copies))?;
+        let deadline = self.dots.first();
+        Some(Addendum { deadline, drops })
+    }
+}
+
 impl Lifetime {
     pub fn first(&self) -> Option<Dot> {
         match self.footing {
@@ -55,12 +74,12 @@ impl Lifetime {
         matches!(self.footing, Footing::FirstInAnOutage)
     }
 
-    /// What it has yet to list, if its read was degraded and it has been saved with these `dots` on these `copies`.
-    pub fn addendum(&self, dots: Span, copies: &Row) -> Option<Addendum> {
-        let drops = (self.is_unsure() && !self.is_blank()).then(|| Sign::Drop.all_in(copies))?;
-        let drops = Sign::Drop.only_on(&drops, copies, &Row::default());
-        let deadline = dots.first();
-        (!self.hidden.covers(&drops)).then_some(Addendum { deadline, drops })
+    /// The drops in the `copies` that it is being saved on, if it has yet to list any of them.
+    pub fn drops_to_list(&self, copies: &Row) -> Option<Row> {
+        let is_behind = !self.is_blank() && self.has_missed(Sign::Drop, copies);
+        let drops = is_behind.then(|| Sign::Drop.all_in(copies))?;
+        Some(Sign::Drop.only_on(&drops, copies, &Row::default()))
+            .filter(|it| !self.hidden.covers(it))
     }
 
     /// A string's deadline never is, since a login must end.

@@ -37,6 +37,7 @@ mod writing;
 pub use amending::{Belief, Correction, Review, doubts, is_of_two_carts, outline, with_followers};
 pub use calm::Calm;
 pub use epitaph::Epitaph;
+pub use footing::Given;
 pub use old_rows::conversion;
 pub use readings::{Clocks, Evidence};
 pub use records::{DEADLINE, Deadline, is_expiry_field, may_have_expired};

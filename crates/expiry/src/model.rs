@@ -80,7 +80,7 @@ impl World {
         let ends_first = &context.map(|it| ends_first(&plan, it)).unwrap_or_default();
         let [home, replica] = nodes.map(|it| &self.rows[it]);
         let stamp = stamp_at_home(home, ends_first, now, is_degraded(nodes));
-        complete(&mut plan, context, &allocation, Some(stamp));
+        let given = complete(&mut plan, context, &allocation, Some(stamp));
         let delta = with_signs(delta(&plan, context, now, &allocation), context);
         let delta = &stamped(delta, stamp, |_| true);
 
@@ -96,6 +96,7 @@ impl World {
             delta: &delta.hiding_moves(),
             stamp: Some(stamp),
             renewal: None,
+            given,
             ends_first,
             cleared: &context.map(|it| cleared(&plan, it)).unwrap_or_default(),
             empties: false,

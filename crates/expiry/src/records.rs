@@ -257,7 +257,7 @@ pub struct Dating {
     pub time: Timestamp,
 }
 
-/// "These drops were there when that deadline was saved", although its degraded read had missed them.
+/// "These drops were there when that deadline was saved", although its read had missed them.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Addendum {
     pub deadline: Dot,

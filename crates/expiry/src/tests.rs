@@ -208,6 +208,7 @@ fn a_late_attempt_does_not_bring_back_the_line_that_its_retry_added_in_time() {
             delta,
             stamp: Some(stamp_at_home(&cart, nothing, Timestamp(500), false)),
             renewal: None,
+            given: None,
             ends_first: nothing,
             cleared: nothing,
             empties: false,

@@ -6,7 +6,7 @@ use cartwheel_causal::{
     Allocation, CannotLower, Change, Context, Dot, Lowering, Plan, Row, Sign, Stamp, Timestamp,
 };
 
-use super::footing::Footing;
+use super::footing::{Footing, Given};
 use super::records::{
     DATING, DEADLINE, DESTROYED, FIELDS, IDLE, LAPSE, Lifetime, PAST, Record, is_expiry_field,
     is_involved,
@@ -266,10 +266,9 @@ pub fn complete(
     context: Option<&Context>,
     allocation: &Allocation,
     stamp: Option<Stamp>,
-) {
-    let Some(mut lifetime) = plan.assigned(DEADLINE).and_then(|it| Lifetime::decode(it)) else {
-        return;
-    };
+) -> Option<Given> {
+    let mut lifetime = Lifetime::decode(plan.assigned(DEADLINE)?)?;
+    let read_was_degraded = lifetime.footing == Footing::FirstInAnOutage;
     let written = plan.delta(context, allocation);
     let records = written.only_fields(FIELDS.into_iter());
     let made = Row::killing(written.live_spans()).without(&records);
@@ -284,13 +283,18 @@ pub fn complete(
     let is_news = |born: &Timestamp| !lifetime.births.contains(born);
     lifetime.births.extend(born.filter(is_news));
     // No checkout out of sight can take a new line, and a write that drops the old deadlines itself renews none.
-    if (lifetime.footing == Footing::FirstInAnOutage && !made.is_empty())
+    if (read_was_degraded && !made.is_empty())
         || (!stays_blank && lifetime.first().is_some_and(|it| written.is_dead(it)))
     {
         lifetime.footing = Footing::First;
     }
     lifetime.covered = left.merge(&made);
     plan.push(lifetime.assigning());
+    let (dots, _) = (records.assignments(DEADLINE)).find(|it| allocation.spans.contains(&it.0))?;
+    Some(Given {
+        dots,
+        read_was_degraded,
+    })
 }
 
 /// Such deadlines take no line. A drop on one would look like a checkout that came before the expiry.

@@ -24,8 +24,7 @@ const THIN_LINK_SEED: u64 = 1859;
 /// `scripts/late-seeds` lists no seed with a write that takes longer. The slowest links of a search have round trips of 8 s.
 const LATEST_LISTED: Duration = Duration::from_secs(35);
 
-/// Open bugs, each of which has a test of its own below.
-const OUTLIVING_SEED: u64 = FIRST_OLD_CONTEXT_SEED + 17;
+/// An open bug, which has a test of its own below.
 const VERY_LATE_SEED: u64 = FIRST_EXPIRY_SEED + 87;
 
 /// Each listed seed, with the time that its writes may take.
@@ -71,8 +70,11 @@ fn check(seeds: Range<u64>) -> Report {
         }
     }
     let mut surprises = Vec::new();
-    let has_own_test = |seed| [OUTLIVING_SEED, VERY_LATE_SEED].contains(&seed);
-    for failure in report.failures.iter().filter(|it| !has_own_test(it.seed)) {
+    for failure in report
+        .failures
+        .iter()
+        .filter(|it| it.seed != VERY_LATE_SEED)
+    {
         match failure.only_late.zip(listed.remove(&failure.seed)) {
             Some((took, bound)) if took <= bound.min(LATEST_LISTED) => {}
             Some((_, bound)) => surprises.push(format!("{failure}\nIts bound is {bound:?}.")),
@@ -270,12 +272,6 @@ fn a_seed_always_gives_the_same_run() {
 /// Open bugs of `docs/known-issues.md`. The tests ask for the right answer, and are expected to fail.
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic = "OutlivedDeadline"]
-    fn a_line_expires_with_its_own_deadline_although_an_earlier_one_turns_up() {
-        run(OUTLIVING_SEED, false);
-    }
 
     #[test]
     #[should_panic = "a write took too long"]

@@ -9,7 +9,7 @@ use std::time::Duration;
 use cartwheel_causal::{Allocation, Change, Context, Need, Plan, Row, Stamp, Timestamp};
 
 use super::stamping::Instant;
-use crate::expiry::{self, Clocks, DEADLINE, Deadline, Moment};
+use crate::expiry::{self, Clocks, DEADLINE, Deadline, Given, Moment};
 use crate::{Found, Time};
 
 #[derive(Clone)]
@@ -29,6 +29,7 @@ pub(super) struct Renewing {
     pub is_late: bool,
     /// What it adds to the write's delta, once that has its dots.
     pub delta: Row,
+    given: Option<Given>,
     is_retry: bool,
 }
 
@@ -59,6 +60,7 @@ impl Renewing {
             due: None,
             is_late: false,
             delta: Row::default(),
+            given: None,
             is_retry: false,
         }
     }
@@ -115,15 +117,15 @@ impl Renewing {
         };
         let (plan, context) = (&mut self.plan, self.context.as_ref());
         plan.push(Change::Graft(changes.merge(&self.dropped).into()));
-        expiry::complete(plan, context, allocation, stamp);
+        self.given = expiry::complete(plan, context, allocation, stamp);
         plan.push(Change::Graft(self.dropped.clone().into()));
         let delta = expiry::delta(plan, context, Timestamp::default(), allocation);
         self.delta = expiry::with_signs(delta, context);
     }
 
     /// The deadline, if it replaces the cart's others. Otherwise the write's replicas are to review the changes as they would alone.
-    pub fn to_review(&self) -> Option<&Row> {
-        self.context.is_some().then_some(&self.delta)
+    pub fn to_review(&self) -> Option<(&Row, Given)> {
+        Some((&self.delta, self.given?)).filter(|_| self.context.is_some())
     }
 
     pub fn note_saved(&mut self, now: Instant) {

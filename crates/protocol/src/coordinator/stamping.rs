@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cartwheel_causal::{Allocation, Context, Plan, Row, Stamp, Timestamp};
 
-use crate::expiry::{self, RENEWAL_GRACE, Renewal, Review, is_expiry_field};
+use crate::expiry::{self, Given, RENEWAL_GRACE, Renewal, Review, is_expiry_field};
 use crate::idempotency::KeyedRequest;
 use crate::serve::{Findings, Occasion, Stamped};
 use crate::{DEADLINE, Renewed, Time};
@@ -27,6 +27,7 @@ pub(super) struct Stamping {
     /// `None` for an object.
     occasion: Option<Occasion>,
     stamped: Option<Stamped>,
+    given: Option<Given>,
     cleared: Row,
     empties: bool,
     is_reviewed: bool,
@@ -145,7 +146,7 @@ impl Stamping {
         if let Some(renewal) = self.renewal() {
             plan.push(renewal.assigning());
         }
-        expiry::complete(plan, context, allocation, self.stamp());
+        self.given = expiry::complete(plan, context, allocation, self.stamp());
     }
 
     fn renewal(&self) -> Option<&Renewal> {
@@ -220,7 +221,7 @@ impl Stamping {
     /// Corrects a delta that has been saved, perhaps beside a new deadline. Says whether it must be saved again, which happens once at most.
     pub fn review(
         &mut self,
-        (delta, deadline): (&mut Row, Option<&Row>),
+        (delta, deadline): (&mut Row, Option<(&Row, Given)>),
         allocation: &Allocation,
         findings: &Findings,
         now: Instant,
@@ -232,11 +233,12 @@ impl Stamping {
         self.is_reviewed = true;
         // That clock may run slow.
         let age = (now.real - self.came.real) * 9 / 8;
-        let whole = deadline.map(|it| delta.merge(it));
+        let whole = deadline.map(|it| delta.merge(it.0));
         let review = Review {
             delta: &whole.as_ref().unwrap_or(delta).hiding_moves(),
             stamp: (self.stamped.as_ref()).and_then(|it| (!it.is_final).then_some(it.stamp)),
             renewal: self.renewal(),
+            given: deadline.map(|it| it.1).or(self.given),
             ends_first: &occasion.ends_first,
             cleared: &self.cleared,
             empties: self.empties,

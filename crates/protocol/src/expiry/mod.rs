@@ -33,9 +33,9 @@ mod witnesses;
 
 pub(crate) use cartwheel_expiry::records::{REPORTED_FIELDS, is_involved, shown_expiries};
 pub(crate) use cartwheel_expiry::{
-    Belief, Renewal, Review, Tracing, cleared, complete, conversion, delta, dots_of_lines, doubts,
-    ends_first, flags, is_of_two_carts, outline, prepare, stamp_at_home, stamp_of_attempt, stamped,
-    with_followers, with_signs,
+    Belief, Given, Renewal, Review, Tracing, cleared, complete, conversion, delta, dots_of_lines,
+    doubts, ends_first, flags, is_of_two_carts, outline, prepare, stamp_at_home, stamp_of_attempt,
+    stamped, with_followers, with_signs,
 };
 pub use cartwheel_expiry::{
     Clocks, DEADLINE, Deadline, Evidence, Moment, falls_due, is_expiry_field, may_have_expired,

@@ -615,6 +615,26 @@ fn a_deadline_from_a_degraded_read_that_most_owners_save_takes_the_lines_that_it
 /// On one Redis the renewal replaces the short deadline, and the clear leaves the pen with none.
 #[test]
 fn a_clear_does_not_undo_a_renewal_that_missed_a_deadline_from_a_degraded_read() {
+    let (mut cluster, large) = pen_with_a_void_deadline();
+    heal(&mut cluster);
+    let shown = cluster.shows(large, &cart("k"));
+    assert_eq!(shown, "1 pen", "a saved add is lost");
+}
+
+/// The first read after that deadline saves its lapse, and the deadline once more. Those replicas have the drop.
+#[test]
+fn a_void_deadline_stays_void_when_a_read_finds_that_it_has_passed() {
+    let (mut cluster, large) = pen_with_a_void_deadline();
+    cluster.run_for(seconds(30));
+    cluster.mend_all();
+    for _ in 0..20 {
+        cluster.run_for(seconds(1));
+        let shown = cluster.shows(large, &cart("k"));
+        assert_eq!(shown, "1 pen", "a saved add is lost");
+    }
+}
+
+fn pen_with_a_void_deadline() -> (Cluster, Host) {
     let key = cart("k");
     let (mut cluster, [large, small]) = mug_and_a_cut(&key, None);
     let [near, far] = [large, small].map(|it| {
@@ -631,6 +651,43 @@ fn a_clear_does_not_undo_a_renewal_that_missed_a_deadline_from_a_degraded_read()
     renew(&mut cluster, small, &key, 1000);
     let read = cluster.read(small, &key);
     cluster.save(small, &key, clear(read));
+    (cluster, large)
+}
+
+fn pen_for_a_minute(read: OperationId) -> Write {
+    let mut write = expire(read, Some(seconds(60)));
+    write.changes.insert(0, Change::Add("pen".into(), 1));
+    write
+}
+
+#[test]
+fn a_line_expires_with_its_own_deadline_although_a_checkout_turns_up_after_its_read() {
+    let key = cart("k");
+    let (mut cluster, [large, small]) = mug_and_a_cut(&key, None);
+    renew(&mut cluster, small, &key, 1000);
+    let read = cluster.read(small, &key);
+    cluster.save(small, &key, clear(read));
+    let read = cluster.read_time(large, &key);
     heal(&mut cluster);
-    assert_eq!(cluster.shows(large, &key), "1 pen", "a saved add is lost");
+    cluster.save(large, &key, pen_for_a_minute(read));
+    assert_eq!(cluster.shows(large, &key), "1 pen");
+    cluster.run_for(seconds(60));
+    assert_eq!(cluster.shows(large, &key), "nothing");
+}
+
+/// The owners that save it have the drop, and get a flag only at the heal.
+#[test]
+fn a_line_expires_with_its_own_deadline_although_its_degraded_read_missed_a_checkout() {
+    let key = cart("k");
+    let (mut cluster, [large, small]) = mug_and_a_cut(&key, None);
+    renew(&mut cluster, large, &key, 1000);
+    let read = cluster.read(large, &key);
+    cluster.save(large, &key, clear(read));
+    let read = cluster.read_time(small, &key);
+    cluster.save(large, &key, pen_for_a_minute(read));
+    cluster.save(small, &key, remove(read, "mug"));
+    heal(&mut cluster);
+    assert_eq!(cluster.shows(large, &key), "1 pen");
+    cluster.run_for(seconds(60));
+    assert_eq!(cluster.shows(large, &key), "nothing");
 }
