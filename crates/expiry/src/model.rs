@@ -85,7 +85,9 @@ impl World {
         let delta = &stamped(delta, stamp, |_| true);
 
         let actor = Lane((nodes[0] as u64 + 1) << 12).actor();
-        let tracing = Tracing::of(home, delta, now, || home.next_trace(actor));
+        let tracing = Tracing::of(home, delta, plan.ends_a_line(context), now, || {
+            home.next_trace(actor)
+        });
         let sent = &(tracing.iter()).fold(delta.clone(), |sent, it| sent.merge(&it.1));
         let is_doubted = doubts(home, sent, Belief::of(home, delta).at_home(), || now)
             || doubts(replica, sent, Belief::of(home, delta), || now);

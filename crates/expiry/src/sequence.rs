@@ -44,7 +44,19 @@ pub(super) fn has_a_gap(row: &Row) -> bool {
 
 /// Whether every removal that a deadline has not `listed` is in the row's last sequence.
 pub(super) fn is_unbroken_since(listed: &Row, row: &Row) -> bool {
+    // A trace that is lost must not make up for one from another side in the count.
+    let follows_on = |it: Span| {
+        let before = it.start.checked_sub(1);
+        before.is_none_or(|start| {
+            listed.has_seen(Span {
+                start,
+                end: it.start,
+                ..it
+            })
+        })
+    };
     is_in_sequence(row)
+        && (row.traces_of_removals().without(listed).spans()).all(follows_on)
         && number(row, Lane::SEQUENCE_BEGINS) <= listed.count_traces().0
         && listed.covers(&row.shadows())
 }

@@ -15,6 +15,9 @@
 //!
 //! A home works a step out from its own copy. If a replica has more, the write's [review](super::amending) saves an amended one.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use cartwheel_causal::{
     Assignment, Row, STRING_FIELD, Span, Timestamp, Trace, derived_actor, makes_a_key,
 };
@@ -139,6 +142,10 @@ impl<'a> Past<'a> {
     fn may_end_twins(&self, (trace, one): &Numbered, (its_trace, other): &Numbered) -> bool {
         let are_concurrent =
             !one.known.has_seen(its_trace.dots()) && !other.known.has_seen(trace.dots());
+        // The other may have repeated a removal that is lost, and so ended more than it says.
+        if !self.row.traces_of_removals().covers(&other.known) {
+            return are_concurrent;
+        }
         let share_a_field = (one.fields.as_ref().zip(other.fields.as_ref()))
             .is_none_or(|(own, its)| own.iter().any(|it| its.contains(it)));
         let earlier = self
@@ -198,6 +205,21 @@ impl Step {
             known: copy.traces_of_removals(),
             held: Row::killing(held.map(|it| it.0)),
         })
+    }
+
+    /// Takes on what the steps in a `copy` say of the dots that a `delta` ends once more. Those may yet be lost.
+    fn repeating(mut self, copy: &Row, delta: &Row) -> Self {
+        let again = delta.ended();
+        for (_, earlier) in Self::all_in(copy).filter(|(_, it)| meet(&it.ended, &again)) {
+            self.ended = self.ended.merge(&common(&earlier.ended, &again));
+            self.has_twins |= earlier.has_twins;
+            let fields = self
+                .fields
+                .zip(earlier.fields)
+                .map(|(own, its)| Vec::from_iter(BTreeSet::from_iter(own.into_iter().chain(its))));
+            self.fields = fields.filter(|it| it.len() <= MOST_FIELDS);
+        }
+        self
     }
 
     fn at(&self, dot: Span) -> Row {
@@ -288,18 +310,31 @@ pub struct Tracing {
 }
 
 impl Tracing {
+    /// Whether a `delta` ends any line that a `copy` has, or has yet to hear of.
+    pub fn is_needed(copy: impl FnOnce() -> Arc<Row>, delta: &Row) -> bool {
+        let delta = delta.hiding_moves();
+        !delta.ended().is_empty() && lines_ended(&copy().hiding_moves(), &delta, false).is_some()
+    }
+
     /// Gives the row to merge into the `delta`, too. A `copy` that cannot be read is to be empty.
+    ///
+    /// A delta that `is_a_request` to end lines gets a trace even if they have ended, since that may be on this disk alone.
     pub fn of(
         copy: &Row,
         delta: &Row,
+        is_a_request: bool,
         now: Timestamp,
         issue: impl FnOnce() -> Trace,
     ) -> Option<(Self, Row)> {
         let (copy, delta) = (&*copy.hiding_moves(), &*delta.hiding_moves());
-        let ended = lines_ended(copy, delta)?;
+        let ended = lines_ended(copy, delta, is_a_request)?;
         let step = (copy.has_line(DEADLINE) || delta.has_line(DEADLINE))
             .then(|| Step::of(copy, delta, ended.clone(), now))
-            .flatten();
+            .flatten()
+            .map(|it| match ended.is_empty() {
+                true => it.repeating(copy, delta),
+                false => it,
+            });
         let trace = issue();
         let leaves_a_line = step.is_some() || leaves_a_line(copy, delta, now);
         let mut added = sequence::continuing(copy, delta, (trace, &ended), leaves_a_line)
@@ -308,6 +343,7 @@ impl Tracing {
             let overflow = Past::of(copy).overflow(step.encode().len());
             added = Row::merge_all(&mut [added, step.at(trace.for_record()), overflow]);
         }
+        let ended = step.as_ref().map_or(ended, |it| it.ended.clone());
         Some((Self { trace, ended, step }, added))
     }
 
@@ -326,7 +362,7 @@ impl Tracing {
 }
 
 /// The dots that a `delta` ends in a `copy`, if any of them may be a line's. Moved lines are hidden in both.
-fn lines_ended(copy: &Row, delta: &Row) -> Option<Row> {
+fn lines_ended(copy: &Row, delta: &Row, is_a_request: bool) -> Option<Row> {
     let ended = Some(delta.ended()).filter(|it| !it.is_empty())?;
     let is_issued = |it: &Span| it.lane.shadowed().is_none() && !it.lane.holds_a_time();
     let mut ended = Row::killing(ended.without(&copy.ended()).spans().filter(is_issued));
@@ -343,6 +379,6 @@ fn lines_ended(copy: &Row, delta: &Row) -> Option<Row> {
         }
     }
     // Shadows with no trace might be listed, and hide those of an emptying that is out of sight.
-    let is_a_removal = !ended.is_empty() || !copy.covers(&delta.dead().shadows());
+    let is_a_removal = is_a_request || !ended.is_empty() || !copy.covers(&delta.dead().shadows());
     (is_a_removal && shown_expiries(delta).is_none()).then_some(ended)
 }

@@ -769,6 +769,9 @@ pub(super) fn pack(key: &Key, level: Level, writers: &[Writer]) -> SharedDelta {
             may_follow_a_merge: writers.iter().any(|it| it.may_follow_a_merge),
             needs_a_second: level >= Level::V13
                 && writers.iter().any(|it| it.stamping.needs_a_second()),
+            needs_a_trace: level >= Level::V13
+                && (writers.iter())
+                    .any(|it| it.saved_by.is_none() && it.plan.ends_a_line(it.context.as_ref())),
         },
         parcel: Parcel {
             key: key.clone(),

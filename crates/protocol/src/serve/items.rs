@@ -358,6 +358,8 @@ pub(crate) struct Checks {
     pub may_follow_a_merge: bool,
     /// It renews a deadline on the word of one copy, and its home stores it only once a second owner has.
     pub needs_a_second: bool,
+    /// It ends lines, and has yet to be saved. So its home gives it a trace even if they have ended there.
+    pub needs_a_trace: bool,
 }
 
 impl From<u8> for Checks {
@@ -365,13 +367,16 @@ impl From<u8> for Checks {
         Self {
             may_follow_a_merge: flags & 1 != 0,
             needs_a_second: flags & 2 != 0,
+            needs_a_trace: flags & 4 != 0,
         }
     }
 }
 
 impl From<Checks> for u8 {
     fn from(it: Checks) -> Self {
-        Self::from(it.may_follow_a_merge) | Self::from(it.needs_a_second) << 1
+        Self::from(it.may_follow_a_merge)
+            | Self::from(it.needs_a_second) << 1
+            | Self::from(it.needs_a_trace) << 2
     }
 }
 

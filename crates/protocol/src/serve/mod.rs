@@ -36,7 +36,7 @@ use cartwheel_ring::{Key, NodeId};
 
 pub(crate) use self::errand::{Errand, Untaken};
 use self::holdings::Holdings;
-use self::home::{Handing, Numbering, Saving, Step, Turns};
+use self::home::{Handing, Numbering, Removal, Saving, Step, Turns};
 pub(crate) use self::inspection::Inspection;
 pub(crate) use self::items::*;
 pub(crate) use self::keepers::{Handover, Keepers, Unanswered};
@@ -97,9 +97,7 @@ impl Serve {
                 let has_moved_in = all.any(|it| turn.partitions.of(it).has_moved_in());
                 turn.peers.reply(from, tag, Reply::Present { has_moved_in })
             }
-            Item::Request(tag, Request::Save(save)) => {
-                self.admit(turn, (from, tag), Step::Save(save))
-            }
+            Item::Request(tag, Request::Save(save)) => self.witness(turn, (from, tag), save, false),
             Item::Request(tag, Request::Sift { key, add, copy }) => {
                 let sifted = self.saving.sift(&key, add, &copy).map(Box::new);
                 turn.peers.reply(from, tag, Reply::Sifted(sifted))
@@ -108,7 +106,7 @@ impl Serve {
                 self.admit_as_keeper(turn, (from, tag), Step::Number(ask))
             }
             Item::Request(tag, Request::SaveInTurn(save)) => {
-                self.admit_as_keeper(turn, (from, tag), Step::Save(save))
+                self.witness(turn, (from, tag), save, true)
             }
             Item::Found(key, dots) => self.saving.note_found(turn, &key, &dots),
             Item::Earlier(key, dots) => self.saving.note_earlier(turn, &key, &dots),
@@ -155,6 +153,40 @@ impl Serve {
             Item::Unfollow(scope) => turn.peers.excuse(from, Some(scope)),
         }
         None
+    }
+
+    fn witness(
+        &mut self,
+        turn: &mut Turn,
+        asker: (NodeId, Tag),
+        save: Box<Save>,
+        is_for_keeper: bool,
+    ) {
+        let came = turn.now;
+        let removal = Removal {
+            save,
+            is_for_keeper,
+            came,
+        };
+        if let Some(removal) = self.numbering.witness(turn, asker, removal) {
+            self.admit_delta(turn, asker, removal);
+        }
+    }
+
+    fn admit_delta(&mut self, turn: &mut Turn, asker: (NodeId, Tag), mut it: Removal) {
+        it.save.waited = it.save.waited.saturating_add(turn.now - it.came);
+        match it.is_for_keeper {
+            true => self.admit_as_keeper(turn, asker, Step::Save(it.save)),
+            false => self.admit(turn, asker, Step::Save(it.save)),
+        }
+    }
+
+    /// Says whether there were any.
+    fn admit_witnessed(&mut self, turn: &mut Turn) -> bool {
+        let witnessed = self.numbering.take_witnessed();
+        let are_any = !witnessed.is_empty();
+        (witnessed.into_iter()).for_each(|(asker, it)| self.admit_delta(turn, asker, it));
+        are_any
     }
 
     fn admit_as_keeper(
@@ -205,6 +237,7 @@ impl Serve {
         self.holdings.follow_peers(turn, is_reviewing);
         self.replica.confirm(turn, &self.holdings);
         self.numbering.advance(turn, is_reviewing);
+        self.admit_witnessed(turn);
         self.saving.advance(turn, &mut self.numbering, is_reviewing);
     }
 
@@ -223,6 +256,9 @@ impl Serve {
         self.saving.end_turn(turn, &mut self.numbering);
         self.handing.end_turn(turn, &mut self.saving);
         self.numbering.end_turn(turn);
+        if self.admit_witnessed(turn) {
+            return self.end_turn(turn);
+        }
         self.holdings.announce(turn);
         turn.peers.sweep(turn.view.present());
     }

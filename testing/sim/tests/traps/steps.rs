@@ -1,9 +1,9 @@
 //! A deadline that has missed a degraded write still holds, if the removals since show that its cart was never empty.
 
-use cartwheel_checker::Write;
+use cartwheel_checker::{OperationId, Write};
 use cartwheel_protocol::Level;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, add, cart, expire, millis, remove, seconds, set};
+use cartwheel_sim::{Cluster, Host, Revert, add, cart, expire, millis, remove, seconds, set};
 
 use crate::amendments::lag;
 use crate::missed_deadlines::nine_at;
@@ -331,6 +331,117 @@ fn an_add_stays_if_that_side_has_emptied_the_cart() {
     take_out(&mut cluster, large, &key, "mug");
     let shown = after_the_deadline(cluster, large, &key);
     assert_eq!(shown, "1 cup", "a saved add is lost");
+}
+
+/// The large side's home removes the mug on its own disk alone. It then saves a `retry`, and loses that disk.
+fn retry_and_lose_the_disk(
+    cluster: &mut Cluster,
+    [home, small]: [Host; 2],
+    key: &Key,
+    retry: impl FnOnce(OperationId) -> Write,
+) {
+    let read = cluster.read(home, key);
+    cluster.store_only_on_coordinator(home, key, remove(read, "mug"));
+    cluster.run_for(millis(100));
+    let first = cluster.stored(home, key).traces_of_removals();
+    cluster.restart(home);
+    cluster.hold_if_any(move |it| it.from == home && it.is_background());
+    cluster.mend_all();
+    let [d, e] = neighbours(cluster, small);
+    cluster.isolate(&[small, d, e]);
+    cluster.run_for(seconds(2));
+    cluster.save(home, key, retry(read));
+    cluster.crash(home);
+    cluster.wipe(home);
+    cluster.take_held();
+    cluster.release();
+    cluster.start(home);
+    cluster.run_for(seconds(5));
+    assert!(!(cluster.hosts()).any(|it| cluster.stored(it, key).covers(&first)));
+}
+
+#[test]
+fn a_retried_removal_spares_a_later_add_although_its_first_attempt_is_lost() {
+    let key = cart("k");
+    let (mut cluster, [large, small]) = two_lines_and_a_cut(Level::NEWEST, &key);
+    retry_and_lose_the_disk(&mut cluster, [large, small], &key, |it| remove(it, "mug"));
+    swap_both_for_a_pen(&mut cluster, small, &key);
+    let shown = after_the_deadline(cluster, large, &key);
+    assert_eq!(shown, "1 pen", "a saved add is lost");
+}
+
+/// The second removal's step names only the cup, and the first's is lost.
+#[test]
+fn so_does_one_that_is_repeated_together_with_another() {
+    let key = cart("k");
+    let (mut cluster, [large, small]) = two_lines_and_a_cut(Level::NEWEST, &key);
+    cluster.save(large, &key, add("cup", 1));
+    retry_and_lose_the_disk(&mut cluster, [large, small], &key, |read| {
+        let mut write = remove(read, "mug");
+        write.changes.extend(remove(read, "cup").changes);
+        write
+    });
+    swap_both_for_a_pen(&mut cluster, small, &key);
+    let shown = after_the_deadline(cluster, large, &key);
+    assert_eq!(shown, "1 pen", "a saved add is lost");
+}
+
+#[test]
+fn a_cart_that_was_never_empty_keeps_its_deadline_although_a_removals_first_attempt_is_lost() {
+    let key = cart("k");
+    let (mut cluster, [large, small]) = two_lines_and_a_cut(Level::NEWEST, &key);
+    take_out(&mut cluster, small, &key, "hat");
+    cluster.save(large, &key, add("pen", 1));
+    retry_and_lose_the_disk(&mut cluster, [large, small], &key, |it| remove(it, "mug"));
+    assert_eq!(after_the_deadline(cluster, large, &key), "nothing");
+}
+
+#[test]
+fn so_it_does_if_each_side_makes_its_removal_twice() {
+    let key = cart("k");
+    let (mut cluster, [large, small]) = two_lines_and_a_cut(Level::NEWEST, &key);
+    cluster.save(large, &key, add("pen", 1));
+    for (side, item) in [(large, "hat"), (small, "mug")] {
+        let read = cluster.read(side, &key);
+        (0..2).for_each(|_| _ = cluster.save(side, &key, remove(read, item)));
+    }
+    assert_eq!(after_the_deadline(cluster, large, &key), "nothing");
+}
+
+/// The mug and the hat have a minute, and their first owner has issued a trace.
+fn at_snapshot(key: &Key) -> (Cluster, [Host; 3]) {
+    let (mut cluster, owners @ [home, ..]) = nine_at(Level::NEWEST, key);
+    for item in ["mug", "hat", "cup"] {
+        cluster.save(home, key, add(item, 1));
+    }
+    take_out(&mut cluster, home, key, "cup");
+    renew(&mut cluster, home, key, 60);
+    cluster.run_for(seconds(1));
+    assert!(cluster.run_until(seconds(1), |it| it.can_snapshot_machine(home)));
+    (cluster, owners)
+}
+
+/// The home removes the mug. It is then put back, beside a node that has heard nothing since, and removes the hat.
+#[test]
+fn a_node_that_is_reverted_unseen_gives_no_two_removals_one_trace() {
+    let key = cart("k");
+    let (mut cluster, [home, other, _]) = at_snapshot(&key);
+    let [_, stranger] = neighbours(&cluster, other);
+    let [first_cut, second_cut] = cluster.isolate(&[stranger]);
+    let before = cluster.read(home, &key);
+    take_out(&mut cluster, home, &key, "mug");
+    cluster.run_for(millis(200));
+
+    cluster.revert(home, at_snapshot(&key).0, Revert::ClockGoesBack);
+    cluster.isolate(&[home, stranger]);
+    [first_cut, second_cut]
+        .into_iter()
+        .for_each(|it| cluster.mend(it));
+    cluster.save(home, &key, remove(before, "hat"));
+    cluster.save(home, &key, add("pen", 1));
+    cluster.save(home, &key, remove(before, "mug"));
+    let shown = after_the_deadline(cluster, other, &key);
+    assert_eq!(shown, "1 pen", "a saved add is lost");
 }
 
 mod known_issues {

@@ -124,17 +124,17 @@ impl Issuer {
         rng: &mut fastrand::Rng,
     ) -> Trace {
         let actor = (self.actors.entry(partition))
-            .or_insert_with(|| InUse::draw(rng))
+            .or_insert_with(|| {
+                let fresh = InUse::draw(rng);
+                self.drawn = Some(fresh.actor);
+                fresh
+            })
             .actor;
         let (_, outstanding) =
             (self.outstanding.entry(key.clone())).or_insert((partition, Row::default()));
         let trace = row.next_trace(actor).max(outstanding.next_trace(actor));
         *outstanding = outstanding.merge(&Row::killing([trace.ending(row, true)]));
         trace
-    }
-
-    pub fn has_an_actor(&self, partition: Partition) -> bool {
-        self.actors.contains_key(&partition)
     }
 
     pub fn has_outstanding(&self, key: &Key) -> bool {

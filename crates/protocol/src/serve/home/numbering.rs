@@ -2,6 +2,8 @@
 //!
 //! One step is under way at a time. The requests that come meanwhile are numbered together, each key's in one walk over its row,
 //! and share the next. So a witness that stalls leaves few dots unused, and a busy home does less for each write.
+//!
+//! A delta that is to get a trace waits for a step likewise, before it takes its turn. Its trace is then from that witness's series.
 
 use std::time::Duration;
 
@@ -14,8 +16,9 @@ use super::grants::{self, Applicant, Known};
 use super::issuer::Issuer;
 use super::offers::{Asker, Offers};
 use super::witnesses::{Choice, Step, Witnesses};
+use super::write::takes_a_trace;
 use crate::serve::route::Route;
-use crate::serve::{Number, Offer, Outcome, Reply, Tag, Turn, Wake};
+use crate::serve::{Number, Offer, Outcome, Reply, Save, Tag, Turn, Wake};
 use crate::store::Hold;
 use crate::timing::serve::PROBE_PAUSE;
 use crate::{Map, Time};
@@ -26,11 +29,16 @@ const MAX_WAITING: usize = 1 << 15;
 #[derive(Default)]
 pub(in crate::serve) struct Numbering {
     asks: Map<Asker, Ask>,
+    /// The deltas that wait for a step, and those that have just had one.
+    removals: Map<Asker, Removal>,
+    witnessed: Vec<(Asker, Removal)>,
+    /// Whose series the traces are from. With none, each has an actor of its own.
+    last_witness: Option<NodeId>,
     /// Those that are to be numbered next, and those that wait for the device, or for news from their entries.
     ready: Vec<Asker>,
     cold: Vec<Asker>,
-    /// Those that have been numbered, with the step that followed.
-    stepping: Option<(Step, Vec<(Asker, Offer)>)>,
+    /// Those that have been numbered, with the step that followed. A removal has no offer.
+    stepping: Option<(Step, Vec<Stepping>)>,
     /// Since when they have been waiting for a witness, or for its acknowledgement.
     waiting_since: Option<Time>,
     /// No witness was to be had, and nothing has changed since.
@@ -42,8 +50,6 @@ pub(in crate::serve) struct Numbering {
     /// When the node last woke from a pause, and how long that was.
     woke: Option<(Time, Duration)>,
     witnesses: Witnesses,
-    /// For the traces in a partition that has no actor yet, and for those of rows that cannot be read.
-    tracers: [Issuer; 2],
     offers: Offers,
     wake: Wake,
 }
@@ -53,7 +59,44 @@ struct Ask {
     hold: Hold,
 }
 
+type Stepping = (Asker, Option<Offer>);
+
+pub(in crate::serve) struct Removal {
+    pub save: Box<Save>,
+    /// Its entry takes this node for the key's keeper.
+    pub is_for_keeper: bool,
+    pub came: Time,
+}
+
 impl Numbering {
+    /// Gives the delta back if it need not wait for a step. This node's own writes have only just had one for their dots.
+    pub fn witness(
+        &mut self,
+        turn: &mut Turn,
+        asker @ (entry, _): Asker,
+        removal: Removal,
+    ) -> Option<Removal> {
+        if (entry == turn.me && self.offers.has_new_dots(asker))
+            || !takes_a_trace(turn, &removal.save)
+        {
+            return Some(removal);
+        }
+        if entry != turn.me && self.waiting() >= MAX_WAITING {
+            self.turn_down(turn, asker);
+            return None;
+        }
+        self.is_blocked &= removal.save.w.under(turn.view.datacenters()) > 1;
+        if self.removals.insert(asker, removal).is_none() {
+            self.ready.push(asker);
+        }
+        None
+    }
+
+    /// The deltas that may now take their turns.
+    pub fn take_witnessed(&mut self) -> Vec<(Asker, Removal)> {
+        std::mem::take(&mut self.witnessed)
+    }
+
     pub fn ask(&mut self, turn: &mut Turn, entry: NodeId, tag: Tag, number: Number) {
         let is_sound = (number.writes.iter().flat_map(|it| &it.needs)).all(|need| need.dots > 0);
         if !is_sound || (entry != turn.me && (self.asks.len() >= MAX_WAITING || !turn.takes_rows()))
@@ -71,23 +114,25 @@ impl Numbering {
         });
     }
 
-    /// The dots of a removal's trace. They need no witness, since one that is issued twice takes no line's place.
+    /// The dots of a removal's trace. Two removals with one trace would pass for one.
     pub fn issue_trace(&mut self, turn: &mut Turn, key: &Key, copy: Option<&Row>) -> Trace {
-        let (partition, [spare, blind]) = (turn.partition_of(key), &mut self.tracers);
-        let mut issuers = self.witnesses.series.iter_mut().map(|it| &mut it.issuer);
-        let issuer = match copy {
-            Some(_) => issuers
-                .rfind(|it| it.has_an_actor(partition))
-                .unwrap_or(spare),
-            None => blind,
+        let (mut single_use, none) = (Issuer::default(), Row::default());
+        let issuer = match self.last_witness.map(|it| self.witnesses.series(turn, it)) {
+            Some(series) if copy.is_none() => &mut series.blind_issuer,
+            Some(series) => &mut series.issuer,
+            None => &mut single_use,
         };
         turn.counters.actors_retired += issuer.make_room();
-        issuer.issue_trace(
-            partition,
+        let trace = issuer.issue_trace(
+            turn.partition_of(key),
             key,
-            copy.unwrap_or(&Row::default()),
+            copy.unwrap_or(&none),
             turn.entropy,
-        )
+        );
+        if let Some(actor) = issuer.drawn.take() {
+            turn.store.note_actor(turn.settings.level, actor);
+        }
+        trace
     }
 
     /// A write that took a trace has ended.
@@ -103,6 +148,7 @@ impl Numbering {
     /// The entry needs nothing more for this request.
     pub fn close(&mut self, turn: &mut Turn, entry: NodeId, tag: Tag, outcome: Outcome) {
         self.asks.remove(&(entry, tag));
+        self.removals.remove(&(entry, tag));
         match outcome {
             Outcome::Withdrawn => self.offers.withdraw((entry, tag)),
             _ => (self.closed).extend(self.offers.close(turn.peers, (entry, tag), outcome)),
@@ -125,9 +171,13 @@ impl Numbering {
             return;
         }
         self.waiting_since = None;
+        if fate == Fate::Acknowledged {
+            self.last_witness = Some(step.witness());
+        }
         for (asker, offer) in self.stepping.take().into_iter().flat_map(|(_, it)| it) {
             match fate {
                 Fate::Acknowledged => self.offer(turn, asker, offer),
+                _ if offer.is_none() => self.ready.push(asker),
                 Fate::Waiting | Fate::Void => {
                     turn.counters.writes_numbered_again += 1;
                     self.offers.withdraw(asker);
@@ -150,12 +200,25 @@ impl Numbering {
 
     /// Numbers those that need no other node without a witness, even if they are waiting for one's step.
     fn number_alone(&mut self, turn: &mut Turn) {
-        let can_be_saved = |it: Asker| needs_no_other_node(&self.asks, turn, it);
+        // Only such a write is worth an actor of its own. Any other needs a second node to answer, which can be its witness too.
+        let can_be_saved = |it: Asker| {
+            let removal = || {
+                Some(
+                    self.removals
+                        .get(&it)?
+                        .save
+                        .w
+                        .under(turn.view.datacenters()),
+                )
+            };
+            let w = self.asks.get(&it).map(|it| it.number.w).or_else(removal);
+            it.0 == turn.me && w.is_some_and(|w| w <= 1)
+        };
         let mut askers = Vec::from_iter(self.ready.extract_if(.., |it| can_be_saved(*it)));
         let mut stepping = self.stepping.take();
         if let Some((_, offers)) = &mut stepping {
-            for (asker, _) in offers.extract_if(.., |(it, _)| can_be_saved(*it)) {
-                self.offers.withdraw(asker);
+            for (asker, offer) in offers.extract_if(.., |(it, _)| can_be_saved(*it)) {
+                offer.inspect(|_| self.offers.withdraw(asker));
                 askers.push(asker);
             }
         }
@@ -168,7 +231,7 @@ impl Numbering {
         if self.stepping.is_some() || self.is_blocked {
             return;
         }
-        self.ready.retain(|it| self.asks.contains_key(it));
+        (self.ready).retain(|it| self.asks.contains_key(it) || self.removals.contains_key(it));
         let Some(&first) = self.ready.first() else {
             return self.waiting_since = None;
         };
@@ -194,16 +257,26 @@ impl Numbering {
         let pause = ((turn.now - since) / 8).clamp(PROBE_PAUSE / 10, PROBE_PAUSE);
         self.wake.by(turn.now + pause);
         // If this is a cut, the write should not have to find that out about its owners afterwards.
+        let removal = || Some(&self.removals.get(&asker)?.save.delta.parcel.key);
         if choice == Choice::Wait
-            && let Some(Ask { number, .. }) = self.asks.get(&asker)
+            && let Some(key) = (self.asks.get(&asker).map(|it| &it.number.key)).or_else(removal)
         {
-            Route::of(turn, turn.partition_of(&number.key)).look_ahead(turn, turn.settings.w);
+            Route::of(turn, turn.partition_of(key)).look_ahead(turn, turn.settings.w);
         }
         choice
     }
 
     /// With no witness it draws actors that are used only now, and so need none.
-    fn number(&mut self, turn: &mut Turn, askers: Vec<Asker>, witness: Option<NodeId>) {
+    fn number(&mut self, turn: &mut Turn, mut askers: Vec<Asker>, witness: Option<NodeId>) {
+        let is_alone = witness.is_none_or(|it| it == turn.me);
+        if is_alone && !askers.is_empty() {
+            self.last_witness = witness;
+        }
+        let removals = askers.extract_if(.., |it| self.removals.contains_key(it));
+        let (mut at_once, mut stepping): (Vec<_>, Vec<_>) =
+            removals.map(|it| (it, None)).partition(|_| is_alone);
+        let mut step =
+            (witness.filter(|_| !stepping.is_empty())).map(|it| Step::take(turn.peers, it));
         let known = Vec::from_iter(
             askers
                 .into_iter()
@@ -216,7 +289,6 @@ impl Numbering {
         }));
         applicants.sort_by(|a, b| a.group().cmp(&b.group()));
 
-        let (mut step, mut stepping, mut at_once) = (None, Vec::new(), Vec::new());
         for group in applicants.chunk_by(|a, b| a.group() == b.group()) {
             let (key, is_blind) = group[0].group();
             let mut single_use = Issuer::default();
@@ -233,8 +305,8 @@ impl Numbering {
                 turn.counters.offers_forgotten += self.offers.make_room();
                 self.offers.add(asker, key, numbered, step, turn.now);
                 match step {
-                    Some(_) => stepping.push((asker, offer)),
-                    None => at_once.push((asker, offer)),
+                    Some(_) => stepping.push((asker, Some(offer))),
+                    None => at_once.push((asker, Some(offer))),
                 }
             }
         }
@@ -274,7 +346,10 @@ impl Numbering {
         None
     }
 
-    fn offer(&mut self, turn: &mut Turn, asker @ (entry, tag): Asker, offer: Offer) {
+    fn offer(&mut self, turn: &mut Turn, asker @ (entry, tag): Asker, offer: Option<Offer>) {
+        let Some(offer) = offer else {
+            return self.witnessed.extend(self.removals.remove_entry(&asker));
+        };
         if self.asks.remove(&asker).is_some() {
             turn.counters.allocations += u64::from(entry != turn.me);
             turn.peers.reply(entry, tag, Reply::Offer(offer));
@@ -299,7 +374,6 @@ impl Numbering {
         for key in self.closed.drain(..) {
             if turn.partitions.of(turn.partition_of(&key)).is_owner {
                 let issuers = self.witnesses.series.iter_mut().map(|it| &mut it.issuer);
-                let issuers = issuers.chain(&mut self.tracers[..1]);
                 for issuer in issuers.filter(|it| it.has_outstanding(&key)) {
                     if let Ok(row) = turn.store.row(&key) {
                         issuer.forget_shown(&key, &row);
@@ -325,23 +399,22 @@ impl Numbering {
     /// Gives up every actor, since a lost past may have used its next dots.
     pub fn forget_actors(&mut self) {
         self.witnesses.series.clear();
-        self.tracers = Default::default();
     }
 
     /// Returns how many actors that cost.
     pub fn note_release(&mut self, partition: Partition) -> u64 {
         let issuers = self.witnesses.series.iter_mut().map(|it| &mut it.issuer);
-        (issuers.chain(&mut self.tracers[..1]))
+        issuers
             .map(|it| u64::from(it.note_release(partition)))
             .sum()
     }
 
     pub fn is_working_on(&self, asker: Asker) -> bool {
-        self.asks.contains_key(&asker)
+        self.asks.contains_key(&asker) || self.removals.contains_key(&asker)
     }
 
     pub fn waiting(&self) -> usize {
-        self.asks.len()
+        self.asks.len() + self.removals.len()
     }
 
     pub fn open_offers(&self) -> usize {
@@ -354,9 +427,4 @@ impl Numbering {
             .map(|it| it.issuer.outstanding_keys() + it.blind_issuer.outstanding_keys())
             .sum()
     }
-}
-
-/// Only such a write is worth an actor of its own. Any other needs a second node to answer, which can be its witness too.
-fn needs_no_other_node(asks: &Map<Asker, Ask>, turn: &Turn, asker: Asker) -> bool {
-    asker.0 == turn.me && asks.get(&asker).is_some_and(|it| it.number.w <= 1)
 }

@@ -110,6 +110,12 @@ impl Offers {
             }
     }
 
+    /// Whether its last numbering had new dots, and so a witness.
+    pub fn has_new_dots(&self, asker: Asker) -> bool {
+        let last = self.open.get(&asker).and_then(|it| it.numberings.last());
+        last.is_some_and(|(it, _)| it.first.is_some())
+    }
+
     /// The offer will not be taken, so it adds nothing to its cart.
     pub fn withdraw(&mut self, asker: Asker) {
         if let Some(offer) = self.open.get(&asker) {

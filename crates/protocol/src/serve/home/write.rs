@@ -78,6 +78,16 @@ impl Rider {
     }
 }
 
+/// Whether its home is to give it a trace, as far as that can be told before its turn.
+pub(super) fn takes_a_trace(turn: &mut Turn, Save { delta, .. }: &Save) -> bool {
+    let key = &delta.parcel.key;
+    let is_traced = turn.settings.level >= Level::V13 && key.space() == Space::Cart;
+    delta.row().filter(|_| is_traced).is_some_and(|row| {
+        delta.checks.needs_a_trace
+            || Tracing::is_needed(|| turn.store.row(key).unwrap_or_default(), row)
+    })
+}
+
 /// Makes `save`, which is the first rider's, stand for them all.
 pub(super) fn join(save: &mut Save, riders: &mut [Rider]) {
     let mut joint = Delta::clone(&save.delta);
@@ -85,6 +95,7 @@ pub(super) fn join(save: &mut Save, riders: &mut [Rider]) {
         joint.parcel.receipts.add(delta.parcel.receipts.clone());
         joint.checks.may_follow_a_merge |= delta.checks.may_follow_a_merge;
         joint.checks.needs_a_second |= delta.checks.needs_a_second;
+        joint.checks.needs_a_trace |= delta.checks.needs_a_trace;
         if !delta.issuers_dead.is_empty() {
             joint.issuers_dead = joint.issuers_dead.merge(&delta.issuers_dead);
         }
@@ -155,7 +166,9 @@ impl Write {
         if turn.settings.level >= Level::V13 && key.space() == Space::Cart {
             let now = turn.time().time;
             let issue = || numbering.issue_trace(turn, key, copy.as_deref());
-            if let Some((tracing, added)) = Tracing::of(own, row, now, issue) {
+            if let Some((tracing, added)) =
+                Tracing::of(own, row, delta.checks.needs_a_trace, now, issue)
+            {
                 let (row, mut delta) = (row.merge(&added), Delta::clone(delta));
                 delta.parcel.row = row.encode().into();
                 with_trace = Some(SharedDelta::new(delta, row));
