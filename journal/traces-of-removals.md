@@ -79,9 +79,25 @@ A removal at level 12 leaves no trace. So only a deadline with the mark is uphel
 - **That a listed shadow means an emptying from before the deadline.** A clear repeats a checkout's shadows without its record. The deadline's read then showed a sold line, and 6 of 220,000 histories lost an add. CI's 2,000 seeds had none.
 - **That a superseded line is a witness.** A request that removes a line and sets it again looked like a set, and lost that value if the other side had removed the rest. It now ends shadows.
 
-## What is left
+- **That a retry needs no trace**, since its home has the first attempt's. That may be on no other disk. The retry then saved the ends alone, and once the disk was lost a pen expired with a cart that had been emptied.
+  The entry now marks a write that ends lines until it has been saved once, and such a one always gets a trace. A home cannot tell that by itself: a trace for every delta that ends nothing new would give an amended write two of the 16 steps.
+  The retry's step takes over what the first attempt's says that it ended. One that follows a trace which the row lacks may have ended anything, and a lane with such a hole is in no sequence.
+- **That a trace needs no witness**, since it takes no line's place. A home that was put back to a memory snapshot gave a second removal the trace of a first, and each side's later steps then hid the other's.
+- **That the line which a login's last write finds at its home came first.** What a merge did not see counts as later, so that write leaves no line. It showed only once the write could be held up at its home.
 
-A retry finds its lines ended at its home, and gets no second trace. If the first attempt reached only that home, and its disk is lost, the removal has none.
+## A witness for each trace
+
+A delta that is to get a trace waits at its home's door for a step of the home's witness, which it shares with the adds of its turn. So a removal takes one more round trip to a neighbour, as an add does. A set whose entry is its home has just had one, and does not wait.
+With one node in each data center the witness is in another, and a removal takes two round trips there where it took one.
+
+| Option | Why not |
+|---|---|
+| Ship at once, and let only the answer wait for the witness | If the witness fails, the trace is already in rows. A second trace cannot mend that, since later steps know the first |
+| Number traces with the offer, like receipts | Traces must be in the order of the home's merges, and each abandoned offer would leave a hole |
+| Tell two traces apart by their steps | A cart with no deadline saves none, and a renewal ends them |
+| Wait after the turn, and not before it | Every add to a hot cart would wait behind its removals |
+
+All four were rejected on paper. What is left is a removal that is in a snapshot between its step and its turn, whose witness then hears nothing more from the lost past.
 
 ## Other ideas
 

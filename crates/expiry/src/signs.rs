@@ -7,9 +7,10 @@
 //! A blank deadline that replaces blank ones leaves no sign on them, so any number of requests to an empty cart come to the same as one.
 
 use std::borrow::Cow;
+use std::sync::LazyLock;
 
 use cartwheel_causal::{
-    Allocation, Context, Row, STRING_FIELD, Sign, Span, Timestamp, derived_actor,
+    Allocation, Context, Lane, Row, STRING_FIELD, Sign, Span, Timestamp, derived_actor,
 };
 
 use super::records::{DATING, DEADLINE, IDLE, Lifetime, Record, is_expiry_field, is_involved};
@@ -43,7 +44,7 @@ fn signed_part<'a>(context: &'a Context, delta: &Row) -> Cow<'a, Context> {
 /// later deadline could list that.
 pub fn after_a_login(row: &Row, now: Timestamp) -> Row {
     let dropped = Timeline::at(row, now).older_than_every_line();
-    let lane = derived_actor("cartwheel logins", &[], 0, None).lane(0);
+    let lane = lane_of_logins();
     let earlier = row
         .spans()
         .find(|it| it.lane == lane)
@@ -56,6 +57,17 @@ pub fn after_a_login(row: &Row, now: Timestamp) -> Row {
         dropped,
         logins,
     ])
+}
+
+fn lane_of_logins() -> Lane {
+    derived_actor("cartwheel logins", &[], 0, None).lane(0)
+}
+
+/// Whether a `delta` is such a last write. A clear only repeats those that came before it.
+pub(super) fn ends_a_login(copy: &Row, delta: &Row) -> bool {
+    static LANE: LazyLock<Lane> = LazyLock::new(lane_of_logins);
+    let logins = delta.spans().find(|it| it.lane == *LANE);
+    logins.is_some_and(|it| delta.has_moves() || !copy.has_seen(it))
 }
 
 /// What a write has yet to save, if most owners may have missed it.

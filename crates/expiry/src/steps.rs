@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use super::records::{DATING, DEADLINE, FIELDS, Lifetime, Record, is_involved, shown_expiries};
 use super::sequence;
-use super::signs::dots_of_lines;
+use super::signs::{dots_of_lines, ends_a_login};
 use super::stamping::lines;
 use super::timeline::{Timeline, common, union};
 use super::{Calm, Deadline};
@@ -185,7 +185,7 @@ impl Step {
         let gone = delta.ended();
         let deadlines = Lifetime::all_in(copy).filter(|(dots, _)| !gone.has_seen(*dots));
         let deadlines = Vec::from_iter(deadlines);
-        if deadlines.is_empty() && !delta.has_line(DEADLINE) {
+        if (deadlines.is_empty() && !delta.has_line(DEADLINE)) || ends_a_login(copy, delta) {
             return None;
         }
         let cart = Calm::of(copy, now)
@@ -294,6 +294,10 @@ fn lines_left(showed: &Row, copy: &Row, delta: &Row) -> Row {
 }
 
 fn leaves_a_line(copy: &Row, delta: &Row, now: Timestamp) -> bool {
+    // A line that the merge did not see counts as later.
+    if ends_a_login(copy, delta) {
+        return false;
+    }
     if is_involved(copy) && Calm::of(copy, now).is_none() {
         return !lines_left(&Timeline::at(copy, now).dots_of_lines(), copy, delta).is_empty();
     }

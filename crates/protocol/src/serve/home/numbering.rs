@@ -117,7 +117,8 @@ impl Numbering {
     /// The dots of a removal's trace. Two removals with one trace would pass for one.
     pub fn issue_trace(&mut self, turn: &mut Turn, key: &Key, copy: Option<&Row>) -> Trace {
         let (mut single_use, none) = (Issuer::default(), Row::default());
-        let issuer = match self.last_witness.map(|it| self.witnesses.series(turn, it)) {
+        let series = self.last_witness.map(|it| self.witnesses.series(turn, it));
+        let issuer = match series {
             Some(series) if copy.is_none() => &mut series.blind_issuer,
             Some(series) => &mut series.issuer,
             None => &mut single_use,
