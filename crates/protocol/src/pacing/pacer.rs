@@ -4,6 +4,8 @@
 //! no time to spare, and grows while it is all being used, between a floor and a ceiling. It is counted in bytes taken in. Work that moves few
 //! bytes is charged as the bytes that would take as long, or it would have no pace at all.
 //!
+//! A node with no idle time at all **gives way**: it goes below the floor, but only for as long as the rush after a heal lasts.
+//!
 //! A pull must also read all that its source logs meanwhile, and no fixed floor keeps up with every rate of writes. So writes
 //! **earn** credit of their own, which pays only for that.
 
@@ -52,6 +54,12 @@ const LATE_SHARE: f64 = 0.02;
 const LEAST_IDLE_SHARE: f64 = 0.2;
 /// With less than this, the next job begins at the floor. The starting rate would stall clients for the beats that it takes to cut it.
 const AMPLE_IDLE_SHARE: f64 = 0.7;
+/// With less than this, it gives way: it takes this share of its rate, for so many beats. Each beat with time to spare earns one back.
+const NO_IDLE_SHARE: f64 = 0.05;
+const SHARE_WHILE_GIVING_WAY: f64 = 0.25;
+const MOST_BEATS_GIVEN: u32 = 100;
+/// Sending a row takes a fraction of the time that merging it does. So a strained source holds a pull to so many floors.
+const FLOORS_OF_A_SOURCE: f64 = 4.0;
 
 pub(crate) struct Pacer {
     pacing: Pacing,
@@ -67,7 +75,10 @@ pub(crate) struct Pacer {
     late: u32,
     ran_out: bool,
     is_strained: bool,
+    has_strained_source: bool,
     idle_share: f64,
+    is_giving_way: bool,
+    beats_given: u32,
 }
 
 impl Pacer {
@@ -84,7 +95,10 @@ impl Pacer {
             late: 0,
             ran_out: false,
             is_strained: false,
+            has_strained_source: false,
             idle_share: 1.0,
+            is_giving_way: false,
+            beats_given: 0,
         };
         pacer.retune(pacing);
         pacer
@@ -123,6 +137,11 @@ impl Pacer {
         self.idle_share = share;
     }
 
+    /// Whether clients take a good part of the node's time.
+    pub fn is_busy(&self) -> bool {
+        self.idle_share < AMPLE_IDLE_SHARE
+    }
+
     /// Once a beat. Says whether it cut the rate of work that was going on.
     pub fn adjust(&mut self) -> bool {
         let is_late = self.late > 1 && f64::from(self.late) > LATE_SHARE * f64::from(self.samples);
@@ -132,15 +151,27 @@ impl Pacer {
         self.rate = match (self.is_strained, ran_out) {
             (true, _) => self.rate * 0.75,
             (false, true) => self.rate * 1.1,
-            (false, false) if self.idle_share < AMPLE_IDLE_SHARE => self.rate * 0.9,
+            (false, false) if self.is_busy() => self.rate * 0.9,
             // What was safe for the last job says little about the next.
             (false, false) => self.rate + (STARTING_RATE - self.rate) * 0.01,
         };
+        if std::mem::take(&mut self.has_strained_source) {
+            let least = FLOORS_OF_A_SOURCE * self.pacing.floor_bytes_per_second as f64;
+            self.rate = self.rate.min(least.max(before * 0.75));
+        }
+        self.is_giving_way = self.idle_share < NO_IDLE_SHARE && self.beats_given < MOST_BEATS_GIVEN;
+        self.beats_given = (self.beats_given + u32::from(self.is_giving_way))
+            .saturating_sub((!self.is_strained).into());
         self.retune(self.pacing);
         ran_out && self.rate < before
     }
 
-    /// A peer that is serving this node's fetches is running late itself.
+    /// A peer that is serving this node's pull is strained. That is not passed on, or two that pull from each other would stay so.
+    pub fn source_is_strained(&mut self) {
+        self.has_strained_source = true;
+    }
+
+    /// The same for a walk, whose source must scan its disk.
     pub fn peer_is_strained(&mut self) {
         self.late = self.late.saturating_add(1 + self.samples / 50);
     }
@@ -158,9 +189,11 @@ impl Pacer {
     pub fn refill(&mut self, now: Time) -> f64 {
         self.time_taken = 0;
         let seconds = (now - std::mem::replace(&mut self.refilled, now)).as_secs_f64();
-        self.credit = self
-            .arrears
-            .share(self.rate * seconds, self.credit, self.rate * BURST);
+        let rate = match self.is_giving_way {
+            true => self.rate * SHARE_WHILE_GIVING_WAY,
+            false => self.rate,
+        };
+        self.credit = (self.arrears).share(rate * seconds, self.credit, self.rate * BURST);
         self.ran_out |= self.is_in_arrears();
         seconds
     }
@@ -231,6 +264,46 @@ mod tests {
         let pacing = Pacing::default();
         assert_eq!(rate(0.4, true), pacing.ceiling_bytes_per_second);
         assert_eq!(rate(0.1, true), pacing.floor_bytes_per_second);
+    }
+
+    #[test]
+    fn a_node_with_no_time_at_all_gives_way_for_ten_seconds_and_then_keeps_to_the_floor() {
+        let (mut pacer, mut now) = (
+            Pacer::new(Pacing::default(), Time::default()),
+            Time::default(),
+        );
+        let mut floors_in_ten_seconds = |idle_share| {
+            pacer.set_idle_share(idle_share);
+            let mut kilobytes = 0;
+            for tick in 0..5000 {
+                _ = tick % 50 == 0 && pacer.adjust();
+                now += Duration::from_millis(2);
+                pacer.refill(now);
+                while pacer.has_credit() {
+                    pacer.spend(1024);
+                    kilobytes += 1;
+                }
+            }
+            (kilobytes * 1024) as f64 / 10.0 / pacer.pacing.floor_bytes_per_second as f64
+        };
+        floors_in_ten_seconds(0.1);
+        for (idle_share, floors) in [(0.0, 0.25), (0.0, 1.0), (0.1, 1.0), (0.0, 1.0)] {
+            assert!((floors_in_ten_seconds(idle_share) - floors).abs() < 0.01);
+        }
+        floors_in_ten_seconds(0.5);
+        assert_eq!(pacer.beats_given, 0);
+    }
+
+    #[test]
+    fn a_strained_source_slows_a_pull_but_does_not_make_its_puller_strained() {
+        let mut pacer = Pacer::new(Pacing::default(), Time::default());
+        for _ in 0..50 {
+            assert!(!pacer.has_credit());
+            pacer.source_is_strained();
+            pacer.adjust();
+        }
+        assert_eq!(pacer.rate(), 4 * pacer.pacing.floor_bytes_per_second);
+        assert!(!pacer.is_strained());
     }
 
     #[test]

@@ -9,13 +9,13 @@ use smallvec::SmallVec;
 
 use super::Turn;
 use super::items::{Changed, List, News, Pull, Rows, Want};
-use crate::Map;
 use crate::pacing::pacer::time;
 use crate::steps::Steps;
 use crate::store::{
     Commit, Digest, Fork, HashRange, LOAD_BYTES, LargeRows, RowId, Store, StoreUnavailable,
     read_all,
 };
+use crate::{Level, Map};
 
 /// What a key and its digest take on the wire.
 const LISTED_BYTES: usize = 20;
@@ -182,6 +182,7 @@ fn by_partition(sorted: &[(RowId, Digest)]) -> Changed {
 pub(super) fn rows(turn: &mut Turn, want: &Want) -> Result<Rows, StoreUnavailable> {
     let most_bytes = want.most_bytes.clamp(1, LOAD_BYTES);
     let (mut rows, mut bytes, mut outcome) = (Rows::default(), 0, Ok(()));
+    let may_be_bare = turn.level >= Level::V13 && !want.names_receipts();
     for (index, (row, theirs, held)) in want.rows.iter().enumerate() {
         let from = want.from.filter(|_| index == 0).unwrap_or(Dot::FIRST);
         // It goes on past a cold row, so that all of those are waited for together.
@@ -191,7 +192,7 @@ pub(super) fn rows(turn: &mut Turn, want: &Want) -> Result<Rows, StoreUnavailabl
             *row,
             (*theirs, held),
             from,
-            want.large_rows,
+            (want.large_rows, may_be_bare),
         ) {
             Ok(added) => bytes += added,
             Err(error) => outcome = Err(error),
@@ -213,7 +214,7 @@ fn add_row(
     row: RowId,
     (theirs, held): (Digest, &Dots),
     from: Dot,
-    large_rows: LargeRows,
+    (large_rows, may_be_bare): (LargeRows, bool),
 ) -> Result<usize, StoreUnavailable> {
     if !turn.partitions.has(row.partition) {
         return Ok(0);
@@ -223,13 +224,16 @@ fn add_row(
         return Ok(0);
     }
     let is_hint = !turn.partitions.of(row.partition).is_owner;
-    if large_rows == LargeRows::PassOver && turn.store.is_large(&key, held)? {
+    let parcel;
+    if may_be_bare && let Some(bare) = turn.store.bare_parcel(&key)? {
+        parcel = bare;
+    } else if large_rows == LargeRows::PassOver && turn.store.is_large(&key, held)? {
         rows.put_off.push(row);
         return Ok(turn.store.encoded_row(&key)?.len());
+    } else {
+        let key = turn.store.with_name(&key)?;
+        (parcel, rows.rest) = turn.store.parcel(&key, from, held)?;
     }
-    let key = turn.store.with_name(&key)?;
-    let parcel;
-    (parcel, rows.rest) = turn.store.parcel(&key, from, held)?;
     let bytes = parcel.bytes();
     rows.parcels.push(parcel);
     if is_hint {

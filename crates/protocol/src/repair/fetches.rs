@@ -51,6 +51,7 @@ struct Request {
     id: Id,
     rows: Vec<Wanted>,
     set_aside: i64,
+    names_receipts: bool,
 }
 
 /// Rows that have come, for the node to merge and take out.
@@ -190,6 +191,7 @@ impl Fetches {
             Some(_) => most_bytes,
             None => most_bytes.min(LIKELY_ROW_BYTES * asked.len()),
         } as i64;
+        let names_receipts = want.names_receipts();
         let Some(id) = line.ask(turn, set_aside, |id| RepairItem::Want(id, want)) else {
             return false;
         };
@@ -203,6 +205,7 @@ impl Fetches {
             id,
             rows,
             set_aside,
+            names_receipts,
         });
         true
     }
@@ -225,7 +228,7 @@ impl Fetches {
         line.refund(turn, request.set_aside);
         (turn.pacer).spend_on_load(cost::of_keeping(&rows.parcels) - request.set_aside);
         if rows.is_strained {
-            turn.pacer.peer_is_strained();
+            turn.pacer.source_is_strained();
         }
         for wanted in &request.rows {
             claims.remove(&(wanted.row, self.large_rows));
@@ -242,9 +245,12 @@ impl Fetches {
             next.from = rows.rest;
         }
         left.iter().rev().for_each(|it| self.wanted.push_front(*it));
-        for parcel in rows.parcels {
+        for mut parcel in rows.parcels {
             turn.counters.fetched_bytes += parcel.bytes() as u64;
             let row = parcel.open().ok_or(Unsound)?;
+            if !request.names_receipts && parcel.receipts.is_empty() {
+                parcel.take_receipts_for_aged(&row);
+            }
             self.load.rows.push((parcel, row));
         }
         Ok(rows.put_off)

@@ -8,13 +8,15 @@ use crate::Map;
 use crate::message::Id;
 use crate::store::{Commit, RowId};
 
-/// The busiest rows come first. Any beyond so many are compared each time that they are listed.
-const MAX_FETCHED: usize = 1 << 14;
+/// The busiest rows come first. Any beyond a full shard are compared each time that they are listed. In all that is the rows of
+/// a busy node's minute, in 4 MB, and no shard takes long to grow.
+const SHARDS: usize = 64;
+const MOST_IN_A_SHARD: usize = 3584;
 
 pub(super) struct Goal {
     run: Id,
     head: Option<Commit>,
-    fetched: Map<RowId, ()>,
+    fetched: Vec<Map<RowId, ()>>,
 }
 
 impl Goal {
@@ -23,7 +25,7 @@ impl Goal {
         Self {
             run: news.run,
             head: news.through,
-            fetched: Map::default(),
+            fetched: vec![Map::default(); SHARDS],
         }
     }
 
@@ -37,12 +39,20 @@ impl Goal {
     }
 
     pub fn has_fetched(&self, row: RowId) -> bool {
-        self.fetched.contains_key(&row)
+        self.fetched[shard_of(row)].contains_key(&row)
     }
 
     /// They were asked for after the goal was set, and have been merged or put off.
     pub fn note_fetched(&mut self, rows: &[RowId]) {
-        let room = MAX_FETCHED - self.fetched.len();
-        (self.fetched).extend(rows.iter().take(room).map(|it| (*it, ())));
+        for &row in rows {
+            let shard = &mut self.fetched[shard_of(row)];
+            if shard.len() < MOST_IN_A_SHARD {
+                shard.insert(row, ());
+            }
+        }
     }
+}
+
+fn shard_of(row: RowId) -> usize {
+    usize::from(row.hash[4]) % SHARDS
 }

@@ -117,6 +117,13 @@ pub(crate) struct Want {
     pub large_rows: LargeRows,
 }
 
+impl Want {
+    /// If not, a parcel with no receipts stands for one with all of its row's, and no values. Its source need not decode that.
+    pub(super) fn names_receipts(&self) -> bool {
+        self.rows.iter().any(|(.., held)| !held.is_empty())
+    }
+}
+
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Rows {
     /// None for a row that is the same at both ends, or that the source has dropped.

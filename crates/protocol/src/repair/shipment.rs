@@ -10,7 +10,6 @@ use cartwheel_ring::Partition;
 use super::Turn;
 use super::fetches::Load;
 use super::walk::Abandoned;
-use crate::idempotency::Receipts;
 use crate::store::{CRATE_BYTES, Crate, HashRange, LOAD_BYTES, Parcel};
 
 /// With less than this left to fetch, a table would cost more in syncs and files than it saves.
@@ -137,7 +136,7 @@ impl Shipment {
         let rest = self.left_over.len().saturating_sub(most);
         let open = |mut parcel: Parcel| {
             let row = parcel.open()?;
-            parcel.receipts = Receipts::new(Vec::new(), row.receipts().clone());
+            parcel.take_receipts_for_aged(&row);
             Some((parcel, row))
         };
         let rows = Vec::from_iter(self.left_over.drain(rest..).rev().filter_map(open));

@@ -83,6 +83,11 @@ impl Parcel {
         }
     }
 
+    /// For one from a disk that has the value of none of its `row`'s receipts.
+    pub fn take_receipts_for_aged(&mut self, row: &Row) {
+        self.receipts = Receipts::new(Vec::new(), row.receipts().clone());
+    }
+
     /// The row, if the parcel is sound: no version may become live without its value, nor any dot without its key's name.
     pub fn open(&self) -> Option<Row> {
         let row = Row::decode(&self.row).ok()?;
@@ -199,6 +204,17 @@ impl Store {
     ) -> Result<(Parcel, Option<Dot>), StoreUnavailable> {
         let row = self.encoded_row(key)?;
         self.complete(Parcel::bare(key.clone(), row), from, held)
+    }
+
+    /// A cart of ordinary size as it is stored, with no decoding, unless this disk has the value of any receipt.
+    pub fn bare_parcel(&mut self, key: &Key) -> Result<Option<Parcel>, StoreUnavailable> {
+        if self.has_receipts || self.old_records.is_some() {
+            return Ok(None);
+        }
+        let slot = self.load_slot(self.id_of(key))?;
+        let key = slot.name().unwrap_or_else(|| key.clone());
+        let is_plain = key.space() == Space::Cart && slot.bytes().len() <= LARGE_ROW_BYTES;
+        Ok(is_plain.then(|| Parcel::bare(key, slot.encoded())))
     }
 
     /// Does that for a bare parcel that has the stored row.

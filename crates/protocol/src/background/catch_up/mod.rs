@@ -31,6 +31,8 @@ use crate::{Map, Time, Traffic};
 const CLOCK_SLACK: Duration = millis(200);
 /// A peer is not asked again sooner than this.
 const ASK_INTERVAL: Duration = millis(250);
+/// A busy node rests so much longer between plans, unless it has news. A plan takes some 5 µs for each.
+const REST_PER_PARTITION: Duration = Duration::from_micros(200);
 /// Inquiries and sweeps wait for a turn, and there are this many turns in each `ASK_INTERVAL`. A **sweep** is a sync
 /// with a whole data center, or a census.
 const TURNS: usize = 32;
@@ -111,7 +113,8 @@ impl CatchUp {
         if !local.view.founded || local.now < self.next_plan || self.has_slices_left() {
             return;
         }
-        self.next_plan = local.now + ASK_INTERVAL;
+        let dear = local.partitions.catching_up().len() * usize::from(local.pacer.is_busy());
+        self.next_plan = local.now + ASK_INTERVAL + REST_PER_PARTITION * dear as u32;
 
         // Pings leave a list alone while it is changing, and when hundreds of nodes start together it would go on
         // changing for minutes. This node is waiting for it, so it helps the list along.
