@@ -1,7 +1,8 @@
-//! A reply or a state that is a little too large for a datagram goes as several.
+//! A reply, a request to a replica or a state that is a little too large for a datagram goes as several.
 //!
 //! A stream repairs a lost packet only after a round trip, where the quick track hides it. A connection's replies wait for each
-//! other, so the few reads of long carts would decide how long all of them take.
+//! other, so the few reads of long carts would decide how long all of them take. And a read's question must not overtake the
+//! deltas that its entry has sent before, or it would have to [share](crate::serve) them in a second round.
 
 use bytes::Bytes;
 use cartwheel_channel::SMALL_ITEM_BYTES;
@@ -14,7 +15,8 @@ use crate::item::Item;
 /// It leaves room for the piece's own fields.
 const PIECE_BYTES: usize = SMALL_ITEM_BYTES - 8;
 const MAX_BYTES: usize = 32 * PIECE_BYTES;
-pub(crate) const MAX_REPLY_BYTES: usize = 8 * PIECE_BYTES;
+/// For an item of which a peer may be sent many.
+pub(crate) const MOST_IN_FLOW: usize = 24 * PIECE_BYTES;
 
 /// A part of an encoded item. Those of one item follow each other in one session.
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -515,15 +515,30 @@ impl Peers {
             _ => Duty::Untimed,
         };
         self.owe(to, duty, tag);
-        match to == self.me {
-            true => self.loopback.push_back(Item::Request(tag, request)),
-            false => {
-                _ = self
-                    .channel
-                    .request(to, track, &encode(Item::Request(tag, request)))
+        if to == self.me {
+            self.loopback.push_back(Item::Request(tag, request));
+            return true;
+        }
+        // Any other may have to stay behind an earlier item of its track.
+        let may_go_ahead = matches!(request, Request::Replica(_));
+        let bytes = encode(Item::Request(tag, request));
+        if may_go_ahead
+            && self.takes_pieces(to, bytes.len())
+            && self.channel.credit(to, Track::Quick) > 2 * bytes.len()
+        {
+            for piece in pieces::split(bytes, pieces::MOST_IN_FLOW) {
+                self.channel.request(to, Track::Quick, &piece);
             }
+        } else {
+            self.channel.request(to, track, &bytes);
         }
         true
+    }
+
+    /// Whether an item that is too large for a datagram is to go as several, and not by stream.
+    fn takes_pieces(&self, to: NodeId, bytes: usize) -> bool {
+        (SMALL_ITEM_BYTES + 1..=pieces::MOST_IN_FLOW).contains(&bytes)
+            && self.channel.has_quick_room(to)
     }
 
     /// Sends a request whatever the credit. There must be only one for each that did need credit.
@@ -563,9 +578,9 @@ impl Peers {
         }
         let is_reply = matches!(item, Item::Reply(..));
         let bytes = encode(item);
-        if is_reply && bytes.len() > SMALL_ITEM_BYTES && self.channel.has_quick_room(to) {
-            for item in pieces::split(bytes, pieces::MAX_REPLY_BYTES) {
-                self.channel.send(to, track_for(item.len()), &item);
+        if is_reply && self.takes_pieces(to, bytes.len()) {
+            for piece in pieces::split(bytes, pieces::MOST_IN_FLOW) {
+                self.channel.send(to, Track::Quick, &piece);
             }
             return;
         }

@@ -64,7 +64,7 @@ impl Pushed {
         let Some(Ok(key)) = is_due.then(|| turn.store.with_name(key)) else {
             return Vec::new();
         };
-        if row.len() + key.as_bytes().len() + OVERHEAD > pieces::MAX_REPLY_BYTES {
+        if row.len() + key.as_bytes().len() + OVERHEAD > pieces::MOST_IN_FLOW {
             return Vec::new();
         }
         turn.counters.rows_pushed += 1;
@@ -78,6 +78,6 @@ impl Pushed {
             round: 0,
         };
         let item = Item::Serve(serve::Item::Request(tag, Request::Replica(share)));
-        pieces::split(item.encode(), pieces::MAX_REPLY_BYTES)
+        pieces::split(item.encode(), pieces::MOST_IN_FLOW)
     }
 }
