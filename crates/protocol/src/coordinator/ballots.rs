@@ -10,12 +10,12 @@ use cartwheel_channel::HANDFUL;
 use smallvec::smallvec;
 
 use super::readers::{Apart, Asker, Party, Reader, Readers, Watch, hindrance_of};
-use super::{Desk, Progress, Unwanted, causes, support};
+use super::{Desk, Progress, UnderWay, Unwanted, causes, support};
 use crate::idempotency::IdempotencyId;
 use crate::local::Local;
 use crate::message::Id;
 use crate::serve::quorum::Verdict;
-use crate::serve::{Ballot, Cause, Lack, Manner, Particulars, Pushed, Seat, Setback, Subject};
+use crate::serve::{Ballot, Cause, Lack, Manner, Particulars, Seat, Setback, Subject};
 use crate::time::millis;
 use crate::timing::write::{ANSWER_WITHIN, LONGEST_GATHERING};
 use crate::{Evidence, Level, Map, Read, Reads, Refusal, Time};
@@ -42,13 +42,12 @@ pub(super) struct Ballots {
     waiting: Vec<u32>,
     /// By the hashes of their keys, where the readers of one departure are: in which ballot, and at which place.
     places: Map<u64, (usize, usize)>,
-    pushed: Pushed,
     /// How many are in lines or ballots, or have gone on.
     readers: usize,
     /// How many requests under way have some of those.
     pub under_way: usize,
     /// The keys that go on by themselves during the present event.
-    pub going_on: Vec<(Id, Box<Readers>)>,
+    pub going_on: Vec<(Id, UnderWay)>,
 }
 
 #[derive(Default)]
@@ -135,7 +134,14 @@ impl Ballots {
     pub fn go_on(&mut self, id: Id, readers: Box<Readers>) {
         self.readers += readers.len();
         self.under_way += 1;
-        self.going_on.push((id, readers));
+        self.going_on.push((id, UnderWay::Read(readers)));
+    }
+
+    fn go_on_polling(&mut self, id: Id, balloting: Balloting) {
+        self.readers += balloting.parties[0].len();
+        self.under_way += 1;
+        self.lines.entry(balloting.line).or_default().under_way += 1;
+        self.going_on.push((id, UnderWay::Ballot(balloting.into())));
     }
 
     /// A request with so many has ended.
@@ -261,7 +267,7 @@ pub(super) struct Balloting {
 }
 
 impl Balloting {
-    pub fn new(local: &mut Local, reads: &mut Ballots, id: Id, draft: Draft) -> Self {
+    pub fn new(local: &mut Local, id: Id, draft: Draft) -> Self {
         let owners = local.view.ring().owners(draft.subjects[0].partition);
         let clearance =
             (draft.manner.evidence == Evidence::Sweep).then(|| local.clearance(&owners));
@@ -270,7 +276,7 @@ impl Balloting {
         (ballot.canvass.poll).stand_for(draft.parties.iter().map(|it| it.len()).sum());
         let needs_context = |it: &usize| !draft.parties[*it].iter().all(|it| it.wants.only_shows);
         let places = (0..draft.parties.len()).filter(needs_context);
-        ballot.push(&mut local.turn(), &mut reads.pushed, places);
+        ballot.push(&local.turn(), places);
         Self {
             ballot,
             parties: draft.parties,
@@ -381,7 +387,7 @@ impl Balloting {
                 .and_then(|it| ballot.plain(&mut local.turn(), it, place, only_shows));
             if let Some((found, copies)) = plain {
                 match lacks_a_cause(&found.decoded) {
-                    true => desk.reads.rejoin(party, Reader::set_key_apart),
+                    true => self.seek_cause(local, desk, place, party),
                     false => {
                         let expiry = (footing, &copies[..]);
                         desk.show(local, party, found, expiry, has_polled_for_tokens)
@@ -392,7 +398,7 @@ impl Balloting {
             let (id, read) = (local.new_id(), Reader::read_of(&party));
             match ballot.reading(&mut local.turn(), id, place, read) {
                 Some(reading) if reading.merged().is_some_and(lacks_a_cause) => {
-                    desk.reads.rejoin(party, Reader::set_key_apart)
+                    self.seek_cause(local, desk, place, party)
                 }
                 Some(mut reading) => {
                     reading.settle_for(verdict);
@@ -403,6 +409,20 @@ impl Balloting {
                 None => desk.answer(local, party, Err(Refusal::Unavailable), true),
             }
         }
+    }
+
+    /// Has a key go on by itself, with the answers that it has. Mostly there is nobody else to ask.
+    fn seek_cause(&self, local: &mut Local, desk: &mut Desk, place: usize, mut party: Party) {
+        party.iter_mut().for_each(Reader::set_key_apart);
+        let id = local.new_id();
+        let mut ballot = self.ballot.only(id, place);
+        ballot.canvass.poll.stand_for(party.len());
+        let balloting = Self {
+            ballot,
+            parties: vec![party],
+            ..*self
+        };
+        desk.reads.go_on_polling(id, balloting);
     }
 
     /// Tells the pacer how much longer the ballot took than the farthest of its sources explains. A detour is no sign of load,

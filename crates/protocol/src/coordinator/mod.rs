@@ -251,7 +251,7 @@ impl Coordinator {
         let are_any = !drafts.is_empty();
         for draft in drafts {
             let id = local.new_id();
-            let balloting = Balloting::new(local, &mut self.desk.reads, id, draft);
+            let balloting = Balloting::new(local, id, draft);
             self.go_on_with(local, id, UnderWay::Ballot(balloting.into()));
         }
         are_any
@@ -271,8 +271,8 @@ impl Coordinator {
 
     /// Whatever happens may send some on their way.
     fn start_convoys(&mut self, local: &mut Local) {
-        while let Some((id, readers)) = self.desk.reads.going_on.pop() {
-            self.go_on_with(local, id, UnderWay::Read(readers));
+        while let Some((id, read)) = self.desk.reads.going_on.pop() {
+            self.go_on_with(local, id, read);
         }
         let desk = &mut self.desk;
         desk.recounts.begin_reads(local, &mut desk.reads);

@@ -221,6 +221,7 @@ impl Reader {
 }
 
 /// The member list as a read began.
+#[derive(Clone, Copy)]
 pub(super) struct Watch {
     /// Who was known to have been removed or replaced.
     ousted: u32,

@@ -8,13 +8,13 @@
 //! A holder may let go of a row between the voters' answers and its own. Every owner has the row by then. So if a holder
 //! has let go of any since it last said what it holds, a voter is asked again, in a new **round**.
 
-use cartwheel_channel::Track;
 use cartwheel_ring::{NodeId, Owners, Partition};
 use smallvec::SmallVec;
 
 use super::items::Tenure;
 use super::peers::failed_holders::Hidden;
 use super::peers::{Holder, Life};
+use super::read::pushing::{self, Unsettled};
 use super::route::{Few, Route};
 use super::{Duty, Peers, Request, Standing, Tag, ToReplica, Turn, Vote, Voter, Waiter};
 
@@ -54,8 +54,8 @@ pub(crate) struct Poll {
     /// The R that its client has chosen.
     chosen_r: Option<usize>,
     hidden: Hidden,
-    /// Encoded items that go ahead of its first question to each other owner.
-    pub ahead: Vec<Vec<u8>>,
+    /// These go ahead of its first question to an owner that has been away.
+    pub ahead: Vec<Unsettled>,
 }
 
 /// A node that the poll has turned to.
@@ -196,6 +196,16 @@ impl Poll {
             ahead: Vec::new(),
             ..*self
         }
+    }
+
+    /// The same for one of its partitions, in which it is to go on asking. It awaits no reply under its old id.
+    pub fn only(&self, id: Id, partition: Partition) -> Self {
+        let mut poll = self.narrowed(id);
+        (poll.partitions, poll.holders) = ([partition].into(), self.holders.clone());
+        for voice in &mut poll.voices {
+            (voice.awaited, voice.is_due) = (None, false);
+        }
+        poll
     }
 
     /// Call before it asks anybody.
@@ -515,11 +525,12 @@ impl Poll {
             round: self.round,
         };
         let is_owner = self.owners.contains(&node);
-        if is_owner && node != turn.me && !self.ahead.is_empty() && !self.has_turned_to(node) {
-            let channel = &mut turn.peers.channel;
-            for piece in &self.ahead {
-                channel.send(node, Track::Quick, piece);
-            }
+        if is_owner
+            && !self.ahead.is_empty()
+            && !self.has_turned_to(node)
+            && let Some(returned) = pushing::returned(turn, node, self.has_holders())
+        {
+            (self.ahead.iter()).for_each(|it| _ = it.push(turn, node, returned));
         }
         let voice = self.voice_mut(node);
         if voice.awaited != Some(life) {

@@ -53,6 +53,7 @@ pub(crate) struct Peers {
     companies: Companies,
     quorums: KnownQuorums,
     pub keepers: super::Keepers,
+    pub pushed: super::Pushed,
     following: Following,
     me: NodeId,
     /// How many there were at the end of the last turn.
@@ -180,6 +181,7 @@ impl Peers {
             companies: Companies::default(),
             quorums: KnownQuorums::default(),
             keepers: Default::default(),
+            pushed: Default::default(),
             following: Following::default(),
             me,
             members: 0,
@@ -381,6 +383,12 @@ impl Peers {
             peer.link != Standing::Prompt
                 || peer.silence_ended.is_some_and(|at| self.now - at < REJOIN)
         })
+    }
+
+    /// When it last ceased to be silent, unless it is so again.
+    pub fn silence_ended(&self, node: NodeId) -> Option<Time> {
+        let peer = self.records.get(&node)?;
+        peer.silence_ended.filter(|_| peer.link != Standing::Silent)
     }
 
     /// Whether it has only just begun to answer again, or to do so promptly.
@@ -585,6 +593,18 @@ impl Peers {
             return;
         }
         self.channel.send(to, track_for(bytes.len()), &bytes);
+    }
+
+    /// Sends an item only if no later one can overtake it, and says whether it has.
+    pub fn send_if_quick(&mut self, to: NodeId, item: Item) -> bool {
+        let bytes = encode(item);
+        let is_quick = bytes.len() <= SMALL_ITEM_BYTES || self.takes_pieces(to, bytes.len());
+        if is_quick {
+            for piece in pieces::split(bytes, pieces::MOST_IN_FLOW) {
+                self.channel.send(to, Track::Quick, &piece);
+            }
+        }
+        is_quick
     }
 
     fn send_item(&mut self, to: NodeId, item: &item::Item) {
@@ -916,6 +936,7 @@ impl Peers {
     /// Judges the peers that owe replies. It takes no time for the others.
     pub fn tick(&mut self) {
         self.prompt_members = None;
+        self.pushed.tick(self.now);
         self.review_partings();
         self.time_laggards_again();
         self.review_interests();

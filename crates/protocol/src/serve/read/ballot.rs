@@ -10,9 +10,10 @@ use cartwheel_ring::{Key, NodeId, Owners, Partition, Space};
 use smallvec::SmallVec;
 
 use super::canvass::{Canvass, Lack, Manner};
+use super::pushing::{self, Unsettled};
 use super::quorum::{Support, Verdict};
 use super::receipts::Tips;
-use super::{Pushed, Reading, page};
+use super::{Reading, page};
 use crate::expiry::Clearance;
 use crate::idempotency::{IdempotencyId, Receipt};
 use crate::message::Id;
@@ -39,6 +40,7 @@ pub(crate) struct Ballot {
 }
 
 /// One key of a ballot.
+#[derive(Clone)]
 pub(crate) struct Subject {
     /// As it is sent.
     key: Key,
@@ -61,6 +63,7 @@ pub(crate) enum Setback {
 }
 
 /// This node's copy, as the ballot began.
+#[derive(Clone)]
 struct Glimpse {
     page: Page,
     row: Arc<Row>,
@@ -206,22 +209,42 @@ impl Ballot {
     }
 
     /// Has this node's copies at these places go ahead of its question, if that is likely to spare them a second round.
-    pub fn push(
-        &mut self,
-        turn: &mut Turn,
-        pushed: &mut Pushed,
-        places: impl Iterator<Item = usize>,
-    ) {
+    pub fn push(&mut self, turn: &Turn, places: impl Iterator<Item = usize>) {
         let poll = &mut self.canvass.poll;
-        let Some(occasion) = pushed.occasion(turn, poll) else {
+        let has_returned = |it: &NodeId| pushing::returned(turn, *it, poll.has_holders()).is_some();
+        if poll.readiness(turn.me) < Readiness::Quorum || !poll.owners.iter().any(has_returned) {
             return;
-        };
-        for Subject { key, own, .. } in places.map(|it| &self.subjects[it]) {
-            if let Some(Glimpse { page, row, digest }) = own
-                && row.receipts().is_empty()
+        }
+        for subject in places.map(|it| &self.subjects[it]) {
+            let settled = (turn.partitions.everywhere).on_w_through(subject.partition);
+            if let Some(Glimpse { page, row, digest }) = &subject.own
+                && subject.key.space() == Space::Cart
+                && !page.row.is_empty()
+                && !settled.is_some_and(|batch| turn.store.has_had_since(*digest, batch))
             {
-                (poll.ahead).extend(pushed.pieces(turn, occasion, key, (&page.row, *digest)));
+                poll.ahead.push(Unsettled {
+                    key: subject.key.clone(),
+                    encoded: page.row.clone(),
+                    row: row.clone(),
+                    digest: *digest,
+                });
             }
+        }
+    }
+
+    /// All that it has heard of one key, as a ballot that goes on under `id`.
+    pub fn only(&self, id: Id, place: usize) -> Self {
+        let subject = self.subjects[place].clone();
+        let answers = self.answers.iter().map(|it| Answer {
+            pages: Vec::from_iter(it.page_at(place).map(|page| (0, page.clone()))),
+            ..*it
+        });
+        Self {
+            canvass: (self.canvass).with(self.canvass.poll.only(id, subject.partition)),
+            subjects: vec![subject],
+            particulars: self.particulars.clone(),
+            run: self.run,
+            answers: answers.collect(),
         }
     }
 

@@ -111,8 +111,12 @@ impl Canvass {
 
     /// For one key's further rounds, whose replies come under `id`.
     pub fn narrowed(&self, id: Id) -> Self {
+        self.with(self.poll.narrowed(id))
+    }
+
+    pub fn with(&self, poll: Poll) -> Self {
         Self {
-            poll: self.poll.narrowed(id),
+            poll,
             witnesses: self.witnesses.clone(),
             clearance: self.clearance.clone(),
             ..*self

@@ -6,7 +6,7 @@
 mod ballot;
 mod canvass;
 mod page;
-mod pushing;
+pub(super) mod pushing;
 pub(super) mod question;
 pub(crate) mod quorum;
 pub(super) mod receipts;

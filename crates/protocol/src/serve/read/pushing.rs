@@ -1,75 +1,80 @@
-//! Rows that go ahead of a ballot's question in a rejoin.
+//! Rows that go ahead of a ballot's question, to an owner that has been out of reach.
 //!
 //! A cart that both sides of a cut have edited would have to be [shared](super::sharing) after its ballot, which takes a second round
-//! trip. So its reader first sends the voter its own copy, and the answer then covers that. This only saves time: a voter that has not
-//! merged the copy answers as it would have.
+//! trip. So its reader first sends the voter its own copy, and the answer then covers that. Later deltas keep their order with
+//! the questions, so once is mostly enough. This only saves time: a voter that has not merged the copy answers as it would have.
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use cartwheel_ring::{Key, Space};
+use cartwheel_causal::Row;
+use cartwheel_ring::{Key, NodeId};
 
-use crate::item::Item;
 use crate::message::Id;
-use crate::readiness::Readiness;
-use crate::serve::{self, Poll, Request, Standing, Tag, ToReplica, Turn};
+use crate::serve::{Item, Request, Tag, ToReplica, Turn};
 use crate::store::{Digest, Parcel};
-use crate::{Map, pieces};
+use crate::time::millis;
+use crate::timing::serve::REJOIN;
+use crate::{Map, Time};
 
 /// Beyond so many keys it forgets them all, and pushes each once more.
 const MAX_KEYS: usize = 1 << 16;
-/// What an item has beside its row and its key, at most.
-const OVERHEAD: usize = 100;
+/// It does so too when no row has been pushed for this long.
+const MEMORY: Duration = Duration::from_mins(1);
+/// While links are coming back, writes pass an owner by. So a row that has changed goes again, but no sooner than this.
+const PAUSE: Duration = millis(25);
+/// A voter that lacks any earlier receipts takes no row.
+const MOST_RECEIPTS: u64 = 128;
 
-/// By the hash of each key, the copy that has been pushed in this rejoin.
+/// By the hash of each key, the copy that an owner was last pushed, and when.
 #[derive(Default)]
-pub(crate) struct Pushed(Map<u64, Digest>);
+pub(crate) struct Pushed {
+    copies: Map<(u64, NodeId), (Digest, Time)>,
+    latest: Time,
+}
 
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Occasion {
-    /// Short writes still spare an owner that is only just back, so it lacks each new version.
-    Heal,
-    Rejoin,
+/// This node's copy of a cart, which W owners are not known to have.
+#[derive(Clone)]
+pub(crate) struct Unsettled {
+    pub key: Key,
+    pub encoded: Bytes,
+    pub row: Arc<Row>,
+    pub digest: Digest,
 }
 
 impl Pushed {
-    pub(super) fn occasion(&mut self, turn: &Turn, poll: &Poll) -> Option<Occasion> {
-        (poll.readiness(turn.me) == Readiness::Quorum).then_some(())?;
-        let (peers, owners) = (&*turn.peers, || poll.owners.iter().copied());
-        let is_silent = |it| peers.link(it) == Standing::Silent;
-        let is_just_back = |it| peers.link(it) == Standing::Prompt && peers.may_be_beyond_a_cut(it);
-        let occasion = match poll.has_holders() {
-            true if owners().any(is_just_back) => Some(Occasion::Heal),
-            true if !owners().any(is_silent) => Some(Occasion::Rejoin),
-            _ => None,
-        };
-        if self.0.len() >= MAX_KEYS || occasion.is_none() && !self.0.is_empty() {
-            self.0 = Map::default();
+    pub fn tick(&mut self, now: Time) {
+        if self.copies.len() >= MAX_KEYS || now - self.latest >= MEMORY {
+            self.copies = Map::default();
         }
-        occasion.filter(|_| !peers.is_congested())
     }
+}
 
-    /// The items that take a copy to a voter, unless W owners are known to have it, or it has been sent, or needs a stream.
-    pub(super) fn pieces(
-        &mut self,
-        turn: &mut Turn,
-        occasion: Occasion,
-        key: &Key,
-        (row, digest): (&Bytes, Digest),
-    ) -> Vec<Vec<u8>> {
-        let settled = (turn.partitions.everywhere).on_w_through(turn.partition_of(key));
-        let is_new = |earlier: Digest| occasion == Occasion::Heal && earlier != digest;
-        let is_due = key.space() == Space::Cart
-            && !row.is_empty()
-            && !settled.is_some_and(|batch| turn.store.has_had_since(digest, batch))
-            && (self.0.insert(key.table_hash(), digest)).is_none_or(is_new);
-        let Some(Ok(key)) = is_due.then(|| turn.store.with_name(key)) else {
-            return Vec::new();
+/// When an owner came back, if it may yet lack what this node stored while it was away.
+pub(in crate::serve) fn returned(turn: &Turn, owner: NodeId, has_holders: bool) -> Option<Time> {
+    let returned = turn.peers.silence_ended(owner)?;
+    let may_lack = has_holders || turn.now - returned < REJOIN;
+    (may_lack && !turn.peers.is_catching_up(owner) && !turn.peers.is_congested())
+        .then_some(returned)
+}
+
+impl Unsettled {
+    /// Sends it to an owner that has `returned`, unless that has had it since.
+    pub(in crate::serve) fn push(&self, turn: &mut Turn, to: NodeId, returned: Time) -> Option<()> {
+        let (now, place) = (turn.now, (self.key.table_hash(), to));
+        let is_due = |&(digest, at): &(Digest, Time)| {
+            at < returned || digest != self.digest && at < returned + REJOIN && now - at >= PAUSE
         };
-        if row.len() + key.as_bytes().len() + OVERHEAD > pieces::MOST_IN_FLOW {
-            return Vec::new();
-        }
-        turn.counters.rows_pushed += 1;
+        (turn.peers.pushed.copies.get(&place).is_none_or(is_due)).then_some(())?;
+        let (key, held) = (turn.store.with_name(&self.key).ok()?, self.row.receipts());
+        let latest = held.latest(MOST_RECEIPTS);
+        let parcel = Parcel {
+            receipts: turn.store.receipts(&key, held, &latest, usize::MAX).ok()?,
+            ..Parcel::bare(key, self.encoded.clone())
+        };
         let share = ToReplica::Share {
-            parcel: Parcel::bare(key, row.clone()),
+            parcel,
             wants_aliases: false,
         };
         // Nothing waits for the reply.
@@ -77,7 +82,10 @@ impl Pushed {
             id: Id(0),
             round: 0,
         };
-        let item = Item::Serve(serve::Item::Request(tag, Request::Replica(share)));
-        pieces::split(item.encode(), pieces::MOST_IN_FLOW)
+        let is_sent = (turn.peers).send_if_quick(to, Item::Request(tag, Request::Replica(share)));
+        turn.counters.rows_pushed += u64::from(is_sent);
+        turn.peers.pushed.copies.insert(place, (self.digest, now));
+        turn.peers.pushed.latest = now;
+        Some(())
     }
 }
