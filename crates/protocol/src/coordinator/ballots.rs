@@ -264,6 +264,8 @@ pub(super) struct Balloting {
     parties: Vec<Party>,
     line: u32,
     watch: Watch,
+    /// When it left, or its key went on by itself.
+    since: Time,
 }
 
 impl Balloting {
@@ -282,6 +284,7 @@ impl Balloting {
             parties: draft.parties,
             line: draft.line,
             watch: Watch::new(local),
+            since: local.now,
         }
     }
 
@@ -339,7 +342,7 @@ impl Balloting {
         let cause = match merged.and_then(|it| party[0].lacked_cause(it)) {
             None => None,
             Some(since) => {
-                let cause = causes::judge(local, &canvass.poll.owners, canvass.began, since);
+                let cause = causes::judge(local, &canvass.poll.owners, self.since, since);
                 if cause.is_none() {
                     party.iter_mut().for_each(|it| it.excuse(since));
                 }
@@ -420,6 +423,7 @@ impl Balloting {
         let balloting = Self {
             ballot,
             parties: vec![party],
+            since: local.now,
             ..*self
         };
         desk.reads.go_on_polling(id, balloting);

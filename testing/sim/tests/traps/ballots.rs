@@ -6,7 +6,7 @@ use std::rc::Rc;
 use cartwheel_checker::{Change, Read, Request, Write};
 use cartwheel_protocol::{Level, Reply};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Host, Shape, SlowLink, add, cart, millis, remove, seconds};
 
 use crate::{nine, three};
 
@@ -147,8 +147,8 @@ fn below_level_13_each_question_has_one_key() {
     cluster.finish();
 }
 
-#[test]
-fn a_cart_that_both_sides_have_edited_is_read_in_one_round_after_a_heal() {
+/// Each side swaps one line for another, and the owners hear nothing of that but through reads. `dress` is given each write and a number.
+fn read_after_a_heal(dress: fn(u64, Write) -> Write) {
     let key = cart("k");
     let (mut cluster, [a, _, c]) = nine(&key);
     cluster.save(a, &key, everywhere("mug"));
@@ -163,7 +163,7 @@ fn a_cart_that_both_sides_have_edited_is_read_in_one_round_after_a_heal() {
     for (host, old, new) in [(a, "mug", "pen"), (c, "cup", "hat")] {
         let mut swap = remove(seen, old);
         swap.changes.push(Change::Add(new.into(), 1));
-        cluster.save(host, &key, swap);
+        cluster.save(host, &key, dress(host as u64, swap));
     }
     cluster.hold(|item| item.may_bring_rows());
     cluster.mend_all();
@@ -173,5 +173,35 @@ fn a_cart_that_both_sides_have_edited_is_read_in_one_round_after_a_heal() {
     let took = cluster.now() - began;
     assert!(took < millis(35), "it took {took:?}");
     cluster.release();
+    cluster.finish();
+}
+
+#[test]
+fn a_cart_that_both_sides_have_edited_is_read_in_one_round_after_a_heal() {
+    read_after_a_heal(|_, write| write);
+}
+
+#[test]
+fn a_cart_with_receipts_from_both_sides_is_read_in_one_round_after_a_heal() {
+    read_after_a_heal(crate::sharing::keyed);
+}
+
+#[test]
+fn a_question_does_not_overtake_a_long_delta() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = three();
+    cluster.save(a, &key, everywhere("mug"));
+    let mut swap = remove(cluster.read(a, &key), "mug");
+    (swap.changes).extend((0..40).map(|it| Change::Add(format!("{it:0100}"), 1)));
+    let stalling = SlowLink {
+        stream_bytes_per_second: Some(10_000),
+        ..SlowLink::default()
+    };
+    cluster.slow_links_of(&[a], stalling);
+    let write = cluster.begin(a, &key, swap);
+    cluster.run_for(millis(8));
+    assert_eq!(cluster.shows(a, &key).matches(", ").count(), 39);
+    assert_eq!(cluster.counters().get("reads_shared"), 0);
+    cluster.wait(write);
     cluster.finish();
 }

@@ -55,8 +55,7 @@ impl Pushed {
 pub(in crate::serve) fn returned(turn: &Turn, owner: NodeId, has_holders: bool) -> Option<Time> {
     let returned = turn.peers.silence_ended(owner)?;
     let may_lack = has_holders || turn.now - returned < REJOIN;
-    (may_lack && !turn.peers.is_catching_up(owner) && !turn.peers.is_congested())
-        .then_some(returned)
+    (may_lack && !turn.peers.is_catching_up(owner)).then_some(returned)
 }
 
 impl Unsettled {
