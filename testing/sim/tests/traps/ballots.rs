@@ -199,7 +199,9 @@ fn a_question_does_not_overtake_a_long_delta() {
     };
     cluster.slow_links_of(&[a], stalling);
     let write = cluster.begin(a, &key, swap);
-    cluster.run_for(millis(8));
+    while cluster.stored(a, &key).quantity(b"mug") > 0 {
+        cluster.run_for(millis(1));
+    }
     assert_eq!(cluster.shows(a, &key).matches(", ").count(), 39);
     assert_eq!(cluster.counters().get("reads_shared"), 0);
     cluster.wait(write);

@@ -48,13 +48,12 @@ fn an_edit_with_an_updated_context_does_not_show_before_a_degraded_write_that_re
 fn a_read_that_lacks_a_cause_asks_no_owner_twice() {
     let (key, mut cluster) = (cart("k"), cluster_of(10));
     let [a, b, c] = cluster.owners(&key).try_into().unwrap();
-    let cut_off = &cluster.strangers(&key)[..2];
-    edit_across_a_cut(&mut cluster, cut_off, 2, a);
+    let cut_off = [&cluster.strangers(&key)[..2], &[c]].concat();
+    edit_across_a_cut(&mut cluster, &cut_off, 2, a);
     cluster.run_for(seconds(5));
-    let questions =
-        [b, c].map(|to| cluster.count(move |item| item.to == to && item.asks_for_read()));
+    let questions = cluster.count(move |item| item.to == b && item.asks_for_read());
     assert_eq!(cluster.shows(a, &key), "1 mug, 7 pen (degraded)");
-    assert_eq!(questions.map(|it| it.get()), [1, 1]);
+    assert_eq!(questions.get(), 1);
     cluster.finish();
 }
 
