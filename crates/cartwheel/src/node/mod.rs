@@ -297,9 +297,13 @@ async fn serve(
             () = handle.stopping() => return anyhow::Ok(()),
             known = datacenter::wait_until_known(&handle, &dc) => known?,
         }
+        let may_open = async {
+            can_answer_at_once(&handle, &suspicion).await;
+            can_answer_cheaply(&handle).await;
+        };
         tokio::select! {
             () = handle.stopping() => Ok(()),
-            () = can_answer_at_once(&handle, &suspicion) => Ok(listeners.serve(handle.clone(), feed, admin).await?),
+            () = may_open => Ok(listeners.serve(handle.clone(), feed, admin).await?),
         }
     };
     driver.run_until(tokio::spawn(serving)).await??;
@@ -329,6 +333,19 @@ async fn can_answer_at_once(handle: &Handle, suspicion: &Suspicion) {
         });
         if is_settled.await.unwrap_or(true) {
             return;
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
+}
+
+/// A node that restarts in a busy cluster first catches up.
+async fn can_answer_cheaply(handle: &Handle) {
+    let mut explain_at = Some(Instant::now() + Duration::from_secs(1));
+    while let Ok(false) = handle.with_node(|node, now| node.may_open_ports(now)).await {
+        if explain_at.take_if(|it| *it <= Instant::now()).is_some() {
+            tracing::info!(
+                "the cluster is busy, so this node catches up before it opens its ports"
+            );
         }
         sleep(Duration::from_millis(10)).await;
     }

@@ -2,6 +2,8 @@
 //!
 //! Such a node says so ahead of each pong. So a pong that comes with no such word shows that its ports are open.
 
+mod opening;
+
 use cartwheel_ring::NodeId;
 
 use crate::local::Local;
@@ -20,6 +22,7 @@ pub enum Ports {
 #[derive(Default)]
 pub(crate) struct ClosedPorts {
     own: Ports,
+    wait: Option<opening::Wait>,
     /// When each peer last said so.
     peers: Map<NodeId, Time>,
 }

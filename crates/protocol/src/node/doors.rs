@@ -79,6 +79,15 @@ impl Node {
         self.finish();
     }
 
+    /// Whether a node that could answer clients had better let them in now. Ask every few milliseconds, until it says yes.
+    pub fn may_open_ports(&mut self, now: Time) -> bool {
+        self.begin(now);
+        let is_syncing = self.background.syncing() > 0;
+        let may_open = (self.gossip.closed_ports).may_open(&mut self.local, is_syncing);
+        self.finish();
+        may_open
+    }
+
     /// Whether a member of this data center has said that it is starting or stopping.
     pub fn has_closed_ports(&self, member: NodeId) -> bool {
         self.gossip.closed_ports.includes(&self.local, member)

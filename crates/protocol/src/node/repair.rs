@@ -121,7 +121,7 @@ fn merge(
                 if !local.pacer.has_time() {
                     return true;
                 }
-                local.pacer.take_time(time::ROW);
+                local.pacer.take_time(time::of_merging(parcel.row.len()));
             }
             let kept = local.turn().keep(parcel, row).map(|merged| {
                 for it in merged.set_aside.iter().filter(|it| it.was_stored) {

@@ -39,6 +39,11 @@ pub(crate) mod time {
     pub const ROW: usize = 8;
     pub const LOOKUP: usize = 2;
     pub const SEEK: usize = 16;
+
+    /// Merging a row of so many bytes. A busy cart has kilobytes.
+    pub fn of_merging(bytes: usize) -> usize {
+        ROW + bytes / 64
+    }
 }
 
 /// What a byte earns that is added to a peer's log. That pays for reading it nearly three times.

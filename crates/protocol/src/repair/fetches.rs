@@ -248,6 +248,7 @@ impl Fetches {
         for mut parcel in rows.parcels {
             turn.counters.fetched_bytes += parcel.bytes() as u64;
             let row = parcel.open().ok_or(Unsound)?;
+            turn.pacer.take_time(time::of_merging(parcel.row.len()) / 3);
             if !request.names_receipts && parcel.receipts.is_empty() {
                 parcel.take_receipts_for_aged(&row);
             }

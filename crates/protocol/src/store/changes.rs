@@ -89,6 +89,7 @@ pub(super) struct ChangeLog {
     in_flight: Vec<(RowId, Digest)>,
     in_flight_from: u64,
     changed: PartitionSet,
+    noted: u64,
     /// The digests that rows have lately had, in two generations, each with its batch.
     recent: [Map<Digest, u64>; 2],
     /// The batches in which each of those began, unless nothing came before it.
@@ -98,6 +99,7 @@ pub(super) struct ChangeLog {
 impl ChangeLog {
     pub fn note(&mut self, row: RowId, digest: Digest, batch: u64) {
         self.filling.push((row, digest));
+        self.noted += 1;
         if self.recent[0].len() == RECENT_DIGESTS {
             self.recent.swap(0, 1);
             self.recent[0].clear();
@@ -324,6 +326,11 @@ impl Store {
     /// The partitions in which changes have reached the disk since the last call.
     pub fn take_changed(&mut self) -> PartitionSet {
         std::mem::take(&mut self.changes.changed)
+    }
+
+    /// In this life of the disk.
+    pub fn changes_made(&self) -> u64 {
+        self.changes.noted
     }
 
     pub fn change_log_bytes(&self) -> u64 {

@@ -154,6 +154,10 @@ impl Cluster {
         self.drive(host, |node, now| node.set_ports(now, ports));
     }
 
+    pub fn may_open_ports(&mut self, host: Host) -> bool {
+        self.drive(host, |node, now| node.may_open_ports(now))
+    }
+
     /// Tells `via` that `host` is to leave. Says whether it took the order.
     pub fn leave(&mut self, host: Host, via: Host) -> bool {
         let is_taken = self.order(host, Standing::Leaving, via);

@@ -1,7 +1,7 @@
 //! A node that runs but lets no client in is left out of its neighbours' slot maps.
 
 use cartwheel_protocol::Ports;
-use cartwheel_sim::{Cluster, Host, Kind, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Host, Kind, Shape, add, cart, millis, seconds};
 
 use crate::{neighbours, nine};
 
@@ -51,4 +51,58 @@ mod known_issues {
             "it is back in the map"
         );
     }
+}
+
+/// A data center's nodes start a second apart. Gives when each may open, in hundredths of a second, and whether it then votes.
+fn openings(writes_in_a_hundredth: usize) -> [(u64, bool); 2] {
+    let shape = Shape {
+        nodes_per_dc: 2,
+        partitions: 64,
+        audit: false,
+        watches_disks: false,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    let site = Vec::from_iter(cluster.hosts().filter(|it| cluster.dc(*it) == 2));
+    site.iter().for_each(|it| cluster.crash(*it));
+    cluster.run_for(seconds(10));
+    let (mut opened, mut carts) = ([None; 2], 0..);
+    for hundredth in 0..1000 {
+        for number in carts.by_ref().take(writes_in_a_hundredth) {
+            cluster.begin(0, &cart(&number.to_string()), add("mug", 1));
+        }
+        for (place, &host) in site.iter().enumerate() {
+            let starts = 100 * place as u64;
+            if hundredth == starts {
+                cluster.start(host);
+                cluster.set_ports(host, Ports::NotYetOpen);
+            }
+            if hundredth >= starts && opened[place].is_none() && cluster.may_open_ports(host) {
+                let votes = cluster.node(host).unwrap().status().catching_up == 0;
+                opened[place] = Some((hundredth, votes));
+                cluster.set_ports(host, Ports::Open);
+            }
+        }
+        if let [Some(first), Some(second)] = opened {
+            return [first, second];
+        }
+        cluster.run_for(millis(10));
+    }
+    panic!("they have not opened: {opened:?}");
+}
+
+#[test]
+fn a_data_center_that_restarts_in_a_busy_cluster_opens_all_at_once_when_it_votes() {
+    let [(first, first_votes), (second, second_votes)] = openings(25);
+    assert!(first_votes && second_votes);
+    assert!(first.abs_diff(second) <= 3, "{first} and {second}");
+}
+
+#[test]
+fn a_node_that_restarts_in_a_quiet_cluster_opens_without_a_vote() {
+    let opened = openings(1);
+    assert!(
+        matches!(opened, [(..=31, false), (..=131, false)]),
+        "{opened:?}"
+    );
 }
