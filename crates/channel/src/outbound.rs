@@ -21,8 +21,8 @@ use crate::timing::{ACKNOWLEDGEMENT, FIRST_ROUND_TRIP, JITTER, KNOCK, QUEUE, REP
 
 /// No further frame leaves while those that are out weigh this much. A stream holds four times as much.
 const MAX_WEIGHT_OUT: usize = 8 << 20;
-/// A busy node has less than this out to a peer that keeps up.
-const FLOWING_WEIGHT: usize = 256 << 10;
+/// A track is flowing while less than the first of these is out. That rises to the second, as the peer shows that it takes so much in time.
+const FLOWING_WEIGHT: [usize; 2] = [256 << 10, 2 << 20];
 /// A frame that has been lost so often is sent again only once it is the first that is missing.
 const RESENDS_OUT_OF_TURN: u32 = 3;
 const DATAGRAM_TRIES: u32 = 4;
@@ -53,6 +53,8 @@ pub(crate) struct Outbound {
     paced_until: Time,
     /// The shortest that it has been told of.
     round_trip: Option<Duration>,
+    /// What was out when the last frame to be taken left, unless that was late.
+    carried: usize,
     credit: Credit,
     loss: Loss,
 }
@@ -74,6 +76,8 @@ struct Sent {
     requested: usize,
     /// [`Credit::share`] when it was last sent.
     share: usize,
+    /// The weight that was out as it first left.
+    among: usize,
     first_sent: Time,
     /// Of the last packet that carried it.
     stamp: Time,
@@ -127,6 +131,7 @@ impl Outbound {
             progress_at: Time::default(),
             paced_until: Time::default(),
             round_trip: None,
+            carried: 0,
             credit: Credit::new(track),
             loss: Loss::default(),
         }
@@ -154,7 +159,8 @@ impl Outbound {
     }
 
     pub fn is_flowing(&self) -> bool {
-        self.weight() < FLOWING_WEIGHT && !self.loss.is_full()
+        let [least, most] = FLOWING_WEIGHT;
+        self.weight() < (2 * self.carried).clamp(least, most) && !self.loss.is_full()
     }
 
     pub fn credit(&self) -> usize {
@@ -224,12 +230,17 @@ impl Outbound {
             due.push((self.last_sent(), Reason::New));
         }
         // Frames also pile up before a peer that is short of time, and repeats would take more of that.
-        let usual = self.round_trip.unwrap_or(FIRST_ROUND_TRIP) + ACKNOWLEDGEMENT + QUEUE;
+        let usual = self.usual_wait();
         let keeps_up = (self.get(self.received + 1)).is_none_or(|it| now - it.first_sent <= usual);
         let frames_out = (self.last_sent() - self.received) * u64::from(keeps_up);
         if self.track != Track::Quick || !may_repeat || !self.loss.wants_repeats(now, frames_out) {
             self.repeated = self.last_sent();
         }
+    }
+
+    /// For the acknowledgement of a peer that keeps up.
+    fn usual_wait(&self) -> Duration {
+        self.round_trip.unwrap_or(FIRST_ROUND_TRIP) + ACKNOWLEDGEMENT + QUEUE
     }
 
     fn seal(&mut self, unsent: Unsent, tag: Nonce, now: Time) {
@@ -251,6 +262,7 @@ impl Outbound {
             frame,
             requested: unsent.requested,
             share: self.credit.share(),
+            among: self.sent_weight,
             first_sent: now,
             stamp: now,
             way: Way::Datagram,
@@ -340,6 +352,7 @@ impl Outbound {
             (self.taken, self.taken_tag) = (sent.frame.number, sent.frame.tag);
             self.sent_weight -= weight(&sent.frame.items);
             self.progress_at = now;
+            self.carried = sent.among * usize::from(now - sent.first_sent <= self.usual_wait());
             bytes += sent.requested;
             share = sent.share;
         }

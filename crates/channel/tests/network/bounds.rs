@@ -16,6 +16,31 @@ fn steps_to_a_silent_peer_take_no_room() {
     assert_eq!(net[A].channel.gauges().outbound_bytes, when_silent);
 }
 
+/// Offers eleven megabytes a second, as the answers for a hot cart do. Gives how many turns of the last second had no room, and the most that was out.
+fn offer_a_hot_carts_answers(links: Links) -> (usize, usize) {
+    let (mut net, mut refused, mut most) = (Net::open(2, links), 0, 0);
+    let warm = net.now + millis(500);
+    net.run_with(millis(1500), |net| {
+        match net[A].channel.has_quick_room(B) {
+            true => (0..10).for_each(|_| _ = net[A].channel.send(B, Track::Quick, &item(1, 1100))),
+            false => refused += usize::from(net.now >= warm),
+        }
+        most = most.max(net[A].channel.gauges().outbound_bytes);
+    });
+    (refused, most)
+}
+
+#[test]
+fn the_quick_track_has_room_for_as_much_as_its_link_carries_in_time() {
+    assert_eq!(offer_a_hot_carts_answers(Links::of(28)).0, 0);
+    let thin = Links {
+        thin: Some((1 << 20, millis(1000))),
+        ..Links::of(28)
+    };
+    let (_, most) = offer_a_hot_carts_answers(thin);
+    assert!(most < 280 << 10, "{most} bytes were out");
+}
+
 #[test]
 fn when_too_much_waits_the_fullest_session_ends_and_no_other() {
     let (mut net, other) = (Net::open(3, Links::of(28)), NodeId(2));

@@ -386,8 +386,9 @@ impl Balloting {
             }
             let lacks_a_cause = |row| !has_polled_for_it && first.lacked_cause(row).is_some();
             let only_shows = party.iter().all(|it| it.wants.only_shows);
-            let plain = (terms.as_ref().filter(|_| first.wants.is_plain()))
-                .and_then(|it| ballot.plain(&mut local.turn(), it, place, only_shows));
+            let plain = (terms.as_ref().filter(|_| first.wants.is_plain())).and_then(|it| {
+                ballot.plain(&mut local.turn(), it, (place, &first.key), only_shows)
+            });
             if let Some((found, copies)) = plain {
                 match lacks_a_cause(&found.decoded) {
                     true => self.seek_cause(local, desk, place, party),

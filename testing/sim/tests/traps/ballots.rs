@@ -187,6 +187,23 @@ fn a_cart_with_receipts_from_both_sides_is_read_in_one_round_after_a_heal() {
 }
 
 #[test]
+fn an_entry_that_lacks_a_whole_request_has_it_once_it_has_shown_it() {
+    let key = cart("k");
+    let (mut cluster, [a, b, _]) = three();
+    cluster.save(a, &key, everywhere("mug"));
+    let mut swap = remove(cluster.read(b, &key), "mug");
+    swap.changes.push(Change::Add("pen".into(), 1));
+    cluster.hold(move |item| item.to == a && item.may_bring_write());
+    cluster.save(b, &key, swap);
+    assert_eq!(cluster.shows(a, &key), "1 pen");
+    assert_eq!(cluster.counters().get("reads_shared"), 0);
+    cluster.run_for(millis(20));
+    assert_eq!(cluster.stored(a, &key), cluster.stored(b, &key));
+    cluster.release();
+    cluster.finish();
+}
+
+#[test]
 fn a_question_does_not_overtake_a_long_delta() {
     let key = cart("k");
     let (mut cluster, [a, ..]) = three();

@@ -14,13 +14,13 @@ use super::pushing::{self, Unsettled};
 use super::quorum::{Support, Verdict};
 use super::receipts::Tips;
 use super::{Reading, page};
-use crate::expiry::Clearance;
+use crate::expiry::{self, Clearance};
 use crate::idempotency::{IdempotencyId, Receipt};
 use crate::message::Id;
 use crate::readiness::Readiness;
 use crate::serve::items::{Answers, Asked, Copies, Question, Tenure};
 use crate::serve::{self, ToReplica, Turn, Wake};
-use crate::store::{Digest, Page, PageStart};
+use crate::store::{Digest, Page, PageStart, Parcel};
 use crate::{Found, Level, Read};
 
 /// A question fits one datagram.
@@ -68,6 +68,19 @@ struct Glimpse {
     page: Page,
     row: Arc<Row>,
     digest: Digest,
+}
+
+impl Glimpse {
+    /// Merges a later copy into this node's, unless that takes receipts or the device. Says whether it has.
+    fn mend(&self, turn: &mut Turn, name: &Key, (page, row): (&Page, &Row)) -> bool {
+        let parcel = Parcel::bare(name.clone(), page.row.clone());
+        let is_mended = row.receipts() == self.row.receipts()
+            && turn.has_disk()
+            && turn.store.has_room()
+            && turn.keep(&parcel, row).is_ok();
+        turn.counters.read_repairs += u64::from(is_mended);
+        is_mended
+    }
 }
 
 /// What only a ballot with one key can ask for.
@@ -359,12 +372,12 @@ impl Ballot {
     }
 
     /// The answer for a cart that needs no merge and no further round, with the other copies that expiry must know of.
-    /// A reader that `only_shows` it gets no context.
+    /// A reader that `only_shows` it gets no context. If only this node's copy is behind, that is mended here, under the key's `name`.
     pub fn plain(
         &self,
         turn: &mut Turn,
         terms: &Terms,
-        place: usize,
+        (place, name): (usize, &Key),
         only_shows: bool,
     ) -> Option<(Box<Found>, Vec<Row>)> {
         let Subject { key, own, .. } = &self.subjects[place];
@@ -390,25 +403,35 @@ impl Ballot {
             (Some(own), [first, rest @ ..]) if !turn.store.has_unsynced_expiry(key) => {
                 let slot = turn.store.slot(key).ok()?;
                 let (encoded, now) = (slot.encoded(), slot.row().clone());
+                let votes = self.canvass.poll.readiness(turn.me) == Readiness::Quorum
+                    && turn.votes_in(self.subjects[place].partition);
                 if only_shows {
                     for page in pages.iter().filter(|it| it.row != encoded) {
                         others.push(Row::decode(&page.row).ok()?);
                     }
                     others.extend(is_own_shown.then(|| Row::clone(&own.row)));
-                    // A voter lets go of no row, so this one only grows.
-                    let has_grown = self.canvass.poll.readiness(turn.me) == Readiness::Quorum
-                        && turn.votes_in(self.subjects[place].partition);
-                    (has_grown && others.iter().all(|it| now.has_merged(it))).then_some(())?;
+                }
+                // A voter lets go of no row, so this one only grows.
+                if only_shows && votes && others.iter().all(|it| now.has_merged(it)) {
                     (encoded, now, Some(false))
                 } else {
                     // A context must not have what one disk alone has shown.
                     (!is_own_shown && rest.iter().all(|it| it.row == first.row)).then_some(())?;
-                    let row = match first.row == encoded {
-                        true => now.clone(),
-                        false => Arc::new(Row::decode(&first.row).ok()?),
+                    let row = match others.pop() {
+                        Some(row) => Arc::new(row),
+                        None if first.row == encoded => now.clone(),
+                        None => Arc::new(Row::decode(&first.row).ok()?),
                     };
-                    let is_here = Arc::ptr_eq(&row, &now) || now.covers(&row);
-                    (is_here && row.has_merged(&own.row)).then_some(())?;
+                    others.clear();
+                    row.has_merged(&own.row).then_some(())?;
+                    if only_shows || !(Arc::ptr_eq(&row, &now) || now.covers(&row)) {
+                        // Otherwise the row could not change in place.
+                        drop(now);
+                        (votes && own.mend(turn, name, (first, &row))).then_some(())?;
+                        if expiry::is_involved(&row) {
+                            others = vec![Row::clone(&own.row), Row::clone(&row)];
+                        }
+                    }
                     (first.row.clone(), row, Some(false))
                 }
             }
