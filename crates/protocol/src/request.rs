@@ -4,7 +4,7 @@
 //! in `1..=N`, the edit suits the key's space, and contexts and tokens have been verified.
 
 use std::fmt;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -355,23 +355,8 @@ pub enum Renewed {
     Late,
 }
 
-/// The owners that have not confirmed a saved write. They become fewer after it is answered, for as long as it is pursued.
-#[derive(Debug, Clone, Default)]
-pub struct Laggards(Arc<Mutex<SmallVec<[NodeId; 3]>>>);
-
-impl Laggards {
-    pub fn new(nodes: impl IntoIterator<Item = NodeId>) -> Self {
-        Self(Arc::new(Mutex::new(nodes.into_iter().collect())))
-    }
-
-    pub fn nodes(&self) -> SmallVec<[NodeId; 3]> {
-        self.0.lock().unwrap().clone()
-    }
-
-    pub fn remove(&self, node: NodeId) {
-        self.0.lock().unwrap().retain(|it| *it != node);
-    }
-}
+/// The owners that had not confirmed a saved write when it was answered.
+pub type Laggards = SmallVec<[NodeId; 3]>;
 
 #[derive(Debug, Clone)]
 pub struct Inspected {

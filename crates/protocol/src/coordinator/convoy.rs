@@ -1,78 +1,76 @@
-//! Writes to one key that travel together.
+//! When an entry's writes leave, and which travel together.
 //!
-//! Each message about a key costs its owners a walk over the whole row, and a row grows with the writes
-//! in flight. If every request sent its own, a hot cart that fell behind would only fall further. So a
-//! request may wait a moment for others like it, and they go as one convoy: one allocation and one
-//! delta. The more convoys a key has under way, and the slower its last one was, the longer the next
-//! gathers. Owners that slow down are thus sent fewer messages, however many requests there are.
+//! A write costs much less beside others, with which it shares a witness's step, a shipment and warm code. So a busy entry's writes
+//! leave together, a few times in a round trip. Those for one key go as one **convoy**, with one allocation and one delta.
+//!
+//! Each convoy costs its owners a walk over the whole row, and a row grows with the writes in flight. So the more convoys a key has
+//! under way, and the slower its last one was, the longer the next gathers. Owners that slow down are thus sent fewer, however many
+//! requests there are.
 
 use std::collections::VecDeque;
-use std::hash::{BuildHasher, Hash};
+use std::hash::BuildHasher;
 use std::time::Duration;
 
+use super::writers::{Destination, Writer};
 use crate::time::millis;
 use crate::timing::write::{ANSWER_WITHIN, LONGEST_GATHERING};
 use crate::{Map, Time};
 
-/// With fewer than this under way a request leaves at once, as nearly all do.
+/// An entry is busy with about so many writes in hand.
+const BUSY_WRITES: usize = 16;
+const DEPARTURES_IN_A_ROUND_TRIP: u32 = 5;
+/// The timer that ends a pause is no finer.
+const SHORTEST_PAUSE: Duration = millis(2);
+const LONGEST_PAUSE: Duration = millis(4);
+
+/// With fewer than this under way a key's next convoy takes the next departure, as nearly all do.
 const FREE_CONVOYS: u32 = 4;
-/// The time between departures with that many under way. Each further one doubles it.
+/// The time between its departures with that many under way. Each further one doubles it.
 const LEAST_GAP: Duration = Duration::from_micros(250);
 /// Hundreds of coordinators can swamp an owner with a few convoys each. So whatever a convoy took beyond
 /// this, the next waits too, unless it would be the only one.
 const SLOW_TRIP: Duration = millis(200);
-/// A convoy whose riders weigh this much leaves without waiting for more.
-pub(super) const FULL_WEIGHT: usize = 1 << 20;
+/// A convoy whose riders weigh this much takes no more.
+const FULL_WEIGHT: usize = 1 << 20;
 
-/// `route` is all that requests must have in common to travel together.
-pub(super) struct Convoy<Route, Rider> {
-    pub route: Route,
-    pub riders: Vec<Rider>,
+pub(super) struct Convoy {
+    pub route: Destination,
+    pub riders: Vec<Writer>,
     /// When its first rider asked.
     pub since: Time,
-    pub left: Time,
+    left: Time,
     /// How many riders it left with, beside the first.
     passengers: usize,
-    /// Of its route, once it has been sent.
+    weight: usize,
+    /// Of its route.
     hash: u64,
 }
 
-impl<Route, Rider> Convoy<Route, Rider> {
-    pub fn of_one(route: Route, rider: Rider, left: Time) -> Self {
-        Self {
-            route,
-            riders: vec![rider],
-            since: left,
-            left,
-            passengers: 0,
-            hash: 0,
-        }
-    }
-
+impl Convoy {
     pub fn is_stalled(&self, now: Time) -> bool {
         now - self.since >= ANSWER_WITHIN
     }
 }
 
-pub(super) struct Convoys<Route, Rider> {
-    /// Only for the routes that have convoys under way, by their hashes. Two routes with one hash would only gather for longer.
+#[derive(Default)]
+pub(super) struct Convoys {
+    /// Only for the routes that have convoys, by their hashes. Two routes with one hash would only gather for longer.
     traffic: Map<u64, Traffic>,
-    gathering: Map<Route, Gathering<Rider>>,
-    leaving: VecDeque<Convoy<Route, Rider>>,
+    gathering: Vec<Convoy>,
+    leaving: VecDeque<Convoy>,
     passengers: usize,
+    next_departure: Time,
+    /// The longest, when nothing is queued.
+    pub round_trip: Duration,
 }
 
 #[derive(Default)]
 struct Traffic {
     under_way: u32,
+    /// The place of the convoy that new riders join.
+    open: Option<usize>,
     last_left: Time,
     last_took: Duration,
-}
-
-struct Gathering<Rider> {
-    riders: Vec<Rider>,
-    weight: usize,
-    since: Time,
 }
 
 impl Traffic {
@@ -86,145 +84,104 @@ impl Traffic {
             .min(LONGEST_GATHERING);
         self.under_way == 0 || now - self.last_left >= gap
     }
-}
 
-impl<Route, Rider> Default for Convoys<Route, Rider> {
-    fn default() -> Self {
-        Self {
-            traffic: Map::default(),
-            gathering: Map::default(),
-            leaving: VecDeque::new(),
-            passengers: 0,
-        }
+    fn send(&mut self, now: Time, convoy: &mut Convoy) {
+        (self.under_way, self.last_left) = (self.under_way + 1, now);
+        (convoy.left, convoy.passengers) = (now, convoy.riders.len() - 1);
     }
 }
 
-impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
+impl Convoys {
     /// The rider has been waiting `since` then.
-    pub fn join_since(
-        &mut self,
-        now: Time,
-        since: Time,
-        route: Route,
-        rider: Rider,
-        weight: usize,
-    ) {
-        if self
-            .gathering
-            .get(&route)
-            .is_some_and(|gathering| gathering.weight + weight >= FULL_WEIGHT)
-        {
-            self.release(now, &route);
-        }
-        let hash = self.gathering.hasher().hash_one(&route);
-        let is_clear = self
-            .traffic
-            .get(&hash)
-            .is_none_or(|traffic| traffic.is_clear(now));
-        if is_clear && !self.gathering.contains_key(&route) {
-            let convoy = Convoy::of_one(route, rider, now);
-            return self.send_hashed(Convoy {
-                since,
-                hash,
-                ..convoy
-            });
-        }
-        let blank = || Gathering {
-            riders: Vec::new(),
-            weight: 0,
-            since,
-        };
-        let gathering = self.gathering.entry(route.clone()).or_insert_with(blank);
-        gathering.riders.push(rider);
-        gathering.weight += weight;
-        gathering.since = gathering.since.min(since);
+    pub fn join(&mut self, now: Time, route: Destination, since: Time, rider: Writer) {
         self.passengers += 1;
-        if is_clear {
-            self.release(now, &route);
+        let (hash, weight) = (self.traffic.hasher().hash_one(&route), rider.weight());
+        let (traffic, place) = (self.traffic.entry(hash).or_default(), self.gathering.len());
+        let open = traffic.open.map(|it| &mut self.gathering[it]);
+        match open.filter(|it| it.route == route && it.weight + weight < FULL_WEIGHT) {
+            Some(convoy) => {
+                convoy.riders.push(rider);
+                (convoy.since, convoy.weight) = (convoy.since.min(since), convoy.weight + weight);
+            }
+            None => {
+                traffic.open = Some(place);
+                self.gathering.push(Convoy {
+                    route,
+                    riders: vec![rider],
+                    since,
+                    left: now,
+                    passengers: 0,
+                    weight,
+                    hash,
+                });
+            }
+        }
+        self.tick(now);
+    }
+
+    /// Sends riders on their way at once. They have been waiting `since` then.
+    pub fn send_again(&mut self, now: Time, route: &Destination, since: Time, riders: Vec<Writer>) {
+        if !riders.is_empty() {
+            self.passengers += riders.len();
+            let mut convoy = Convoy {
+                route: route.clone(),
+                riders,
+                since,
+                left: now,
+                passengers: 0,
+                weight: 0,
+                hash: self.traffic.hasher().hash_one(route),
+            };
+            (self.traffic.entry(convoy.hash).or_default()).send(now, &mut convoy);
+            self.leaving.push_back(convoy);
         }
     }
 
-    /// Sends riders of an earlier convoy round again, at once. They have been waiting `since` then.
-    pub fn send_again(&mut self, now: Time, route: &Route, since: Time, riders: Vec<Rider>) {
-        let Some(passengers) = riders.len().checked_sub(1) else {
+    /// Sends the convoys whose time has come.
+    pub fn tick(&mut self, now: Time) {
+        if self.gathering.is_empty() || now < self.next_departure {
             return;
+        }
+        let (mut place, mut kept) = (0, 0);
+        let leaves = |convoy: &mut Convoy| {
+            let traffic = self.traffic.get_mut(&convoy.hash).expect("it has joined");
+            let is_open = traffic.open.take_if(|it| *it == place).is_some();
+            let waits = is_open && !traffic.is_clear(now);
+            match waits {
+                true => traffic.open = Some(kept),
+                false => traffic.send(now, convoy),
+            }
+            (place, kept) = (place + 1, kept + usize::from(waits));
+            !waits
         };
-        self.passengers += passengers;
-        self.send(Convoy {
-            route: route.clone(),
-            riders,
-            since,
-            left: now,
-            passengers,
-            hash: 0,
-        });
+        self.leaving.extend(self.gathering.extract_if(.., leaves));
+        let in_hand = self.traffic.len() + self.passengers - self.leaving.len();
+        let pause = self.round_trip / DEPARTURES_IN_A_ROUND_TRIP;
+        if in_hand >= BUSY_WRITES && pause >= SHORTEST_PAUSE && kept < place {
+            self.next_departure = now + pause.min(LONGEST_PAUSE);
+        }
+    }
+
+    pub fn next_to_leave(&mut self) -> Option<Convoy> {
+        let next = self.leaving.pop_front()?;
+        self.passengers -= 1;
+        Some(next)
     }
 
     /// To be called once for each convoy that has left.
-    pub fn arrived(&mut self, now: Time, convoy: &Convoy<Route, Rider>) {
+    pub fn arrived(&mut self, now: Time, convoy: &Convoy) {
         self.passengers -= convoy.passengers;
-        let traffic = self
-            .traffic
-            .get_mut(&convoy.hash)
-            .expect("it was counted when it left");
+        let traffic = self.traffic.get_mut(&convoy.hash).expect("it has left");
         (traffic.under_way, traffic.last_took) = (traffic.under_way - 1, now - convoy.left);
-        let is_clear = traffic.is_clear(now);
-        if traffic.under_way == 0 {
+        if traffic.under_way == 0 && traffic.open.is_none() {
             self.traffic.remove(&convoy.hash);
+        } else if traffic.open.is_some() {
+            self.tick(now);
         }
-        if is_clear && !self.gathering.is_empty() {
-            self.release(now, &convoy.route);
-        }
-    }
-
-    pub fn tick(&mut self, now: Time) {
-        let is_clear = |route: &&Route| {
-            self.traffic
-                .get(&self.gathering.hasher().hash_one(route))
-                .is_none_or(|it| it.is_clear(now))
-        };
-        for route in self
-            .gathering
-            .keys()
-            .filter(is_clear)
-            .cloned()
-            .collect::<Vec<_>>()
-        {
-            self.release(now, &route);
-        }
-    }
-
-    pub fn next_to_leave(&mut self) -> Option<Convoy<Route, Rider>> {
-        self.leaving.pop_front()
     }
 
     /// The requests that have yet to leave, and all but the first of each convoy under way.
     pub fn passengers(&self) -> usize {
-        self.passengers + self.leaving.len()
-    }
-
-    fn release(&mut self, now: Time, route: &Route) {
-        if let Some((route, Gathering { riders, since, .. })) = self.gathering.remove_entry(route) {
-            self.passengers -= 1;
-            self.send(Convoy {
-                route,
-                passengers: riders.len() - 1,
-                riders,
-                since,
-                left: now,
-                hash: 0,
-            });
-        }
-    }
-
-    fn send(&mut self, convoy: Convoy<Route, Rider>) {
-        let hash = self.gathering.hasher().hash_one(&convoy.route);
-        self.send_hashed(Convoy { hash, ..convoy });
-    }
-
-    fn send_hashed(&mut self, convoy: Convoy<Route, Rider>) {
-        let traffic = self.traffic.entry(convoy.hash).or_default();
-        (traffic.under_way, traffic.last_left) = (traffic.under_way + 1, convoy.left);
-        self.leaving.push_back(convoy);
+        self.passengers
     }
 }

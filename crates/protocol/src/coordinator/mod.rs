@@ -72,13 +72,16 @@ pub(crate) struct Coordinator {
     /// Those that wait until the node has heard every member.
     early_listings: Vec<(Ticket, List)>,
     desk: Desk,
+    /// Some peer's standing has changed since all requests were looked at.
+    has_news: bool,
 }
 
 /// A request that waits for other nodes.
 enum UnderWay {
     Ballot(Box<Balloting>),
     Read(Box<Readers>),
-    Write(Box<Writing>),
+    /// With when it is next to be looked at, unless something changes.
+    Write(Time, Box<Writing>),
     Hold(Box<Holding>),
     Inspection(Ticket, Box<Inspection>),
     Listing(Ticket, Box<Listing>),
@@ -98,6 +101,8 @@ struct Desk {
     looks: Looks,
     unheard: Unheard,
     wake: Wake,
+    /// For the write that is being looked at, until its time is [noted](Self::note_due).
+    write_wake: Wake,
     /// For the writes that wait for a read.
     early_wake: Wake,
 }
@@ -107,7 +112,10 @@ impl UnderWay {
         match self {
             Self::Ballot(balloting) => balloting.advance(local, desk),
             Self::Read(readers) => readers.advance(local, desk),
-            Self::Write(writing) => writing.advance(local, desk),
+            Self::Write(due, writing) => {
+                let progress = writing.advance(local, desk);
+                desk.note_due(due, progress)
+            }
             Self::Hold(holding) => holding.advance(local, desk),
             Self::Inspection(ticket, inspection) => {
                 let reply = inspection.advance(&mut local.turn(), &mut desk.wake);
@@ -133,7 +141,10 @@ impl UnderWay {
             Self::Read(readers) => readers
                 .reading
                 .hear(&mut local.turn(), from, tag.round, reply),
-            Self::Write(writing) => return writing.hear(local, desk, from, tag, reply),
+            Self::Write(due, writing) => {
+                let progress = writing.hear(local, desk, from, tag, reply);
+                return desk.note_due(due, progress);
+            }
             Self::Hold(holding) => return holding.hear(local, desk, from, tag, reply),
             Self::Inspection(_, inspection) => inspection.hear(from, reply),
             Self::Listing(_, listing) => listing.hear(local.now, from, tag.round, reply),
@@ -297,7 +308,7 @@ impl Coordinator {
         desk.expiries.start_writes(local, &mut desk.write_convoys);
         while let Some(convoy) = self.desk.write_convoys.next_to_leave() {
             self.begin(local, |local, id| {
-                UnderWay::Write(Writing::new(local, id, convoy).into())
+                UnderWay::Write(local.now, Writing::new(local, id, convoy).into())
             });
         }
         while let Some((ticket, request)) = self.desk.finishers.arriving.pop() {
@@ -345,12 +356,18 @@ impl Coordinator {
     /// Looks at every request, if some peer's standing has changed or some request's time has come.
     pub fn review(&mut self, local: &mut Local, has_changed: bool) {
         if has_changed {
-            self.desk.unheard = Unheard::default();
+            (self.desk.unheard, self.has_news) = (Unheard::default(), true);
         }
         if self.desk.wake.is_due(local.now, has_changed) {
             self.desk.wake.rest(self.under_way.len());
-            (self.under_way)
-                .retain(|_, it| it.advance(local, &mut self.desk) == Progress::UnderWay);
+            let has_news = std::mem::take(&mut self.has_news);
+            self.under_way.retain(|_, it| match it {
+                UnderWay::Write(due, _) if local.now < *due && !has_news => {
+                    self.desk.wake.by(*due);
+                    true
+                }
+                _ => it.advance(local, &mut self.desk) == Progress::UnderWay,
+            });
             self.start_convoys(local);
         }
     }
@@ -372,7 +389,7 @@ impl Coordinator {
             let progress = match request {
                 UnderWay::Ballot(it) => it.abandon(local, &mut self.desk, unwanted),
                 UnderWay::Read(read) => read.abandon(local, &mut self.desk, unwanted),
-                UnderWay::Write(write) => write.abandon(local, &mut self.desk, unwanted),
+                UnderWay::Write(_, write) => write.abandon(local, &mut self.desk, unwanted),
                 UnderWay::Listing(ticket, listing) if unwanted.includes(Some(*ticket)) => {
                     listing.end(&mut local.peers);
                     local.abandon(*ticket);
@@ -401,6 +418,14 @@ impl Coordinator {
 }
 
 impl Desk {
+    fn note_due(&mut self, due: &mut Time, progress: Progress) -> Progress {
+        if let Some(at) = self.write_wake.take() {
+            *due = at;
+            self.wake.by(at);
+        }
+        progress
+    }
+
     /// A write's time runs while it waits for a read, so its wait for silent members must too.
     fn prepare_for_delayed_writes(&mut self, local: &mut Local) {
         let waiting = self.looks.waiting_writers() + self.size_checks.waiting_writers();

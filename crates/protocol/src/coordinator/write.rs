@@ -14,7 +14,7 @@ use super::convoy::Convoy;
 use super::readers::Readers;
 use super::recount::{self, Doubt, Recount};
 use super::size_check::{self, Doubted, SizeCheck};
-use super::writers::{self, Destination, Writer};
+use super::writers::{self, Writer};
 use super::{Desk, Progress, Unwanted};
 use crate::local::Local;
 use crate::message::Id;
@@ -25,35 +25,26 @@ use crate::timing::write::REFUSE_AFTER;
 use crate::{InTurn, Laggards, Refusal, Reply, Saved, Ticket, Time, tally};
 
 pub(super) struct Writing {
-    convoy: Convoy<Destination, Writer>,
+    convoy: Convoy,
     errand: Errand,
     /// Once every writer has its dots, with the size of the delta.
     save: Option<(Save, usize)>,
     /// The most copies that a home has told of.
     confirmed: usize,
-    /// Those that were known as it began, if all were. One may let go between the replicas' reports and the answer.
+    /// Those that were known as it began, if all were and it needs a report. One may let go between the replicas' reports and the answer.
     holders: Option<Vec<Holder>>,
 }
 
 impl Writing {
-    pub fn new(local: &Local, id: Id, convoy: Convoy<Destination, Writer>) -> Self {
-        let mut errand = Errand::new(
-            id,
-            convoy.since,
-            local.partition_of(&convoy.route.key),
-            convoy.route.w,
-            convoy.riders.first().and_then(|it| it.saved_by),
-        );
+    pub fn new(local: &Local, id: Id, convoy: Convoy) -> Self {
+        let partition = local.partition_of(&convoy.route.key);
+        let last_home = convoy.riders.first().and_then(|it| it.saved_by);
+        let mut errand = Errand::new(id, convoy.since, partition, convoy.route.w, last_home);
         errand.takes_turn = convoy.riders.iter().any(|it| it.takes_turn);
-        let holders = local
-            .peers
-            .holders
-            .of(local.partition_of(&convoy.route.key));
+        let is_reported = convoy.riders.iter().any(|it| it.report);
         Self {
-            holders: local
-                .peers
-                .knows_holders(local.partition_of(&convoy.route.key))
-                .then_some(holders),
+            holders: (is_reported && local.peers.knows_holders(partition))
+                .then(|| local.peers.holders.of(partition)),
             convoy,
             errand,
             save: None,
@@ -86,7 +77,7 @@ impl Writing {
                 (self.errand).end(&mut local.peers, Some((home, tag)), true);
                 desk.write_convoys.arrived(local.now, &self.convoy);
                 self.decline_untaken(local, Outcome::SavedWithOtherDots);
-                self.answer(local, desk, home, *done);
+                self.answer(local, desk, home, &done);
                 return Progress::Done;
             }
             serve::Reply::Again(page)
@@ -158,7 +149,7 @@ impl Writing {
             };
             let bytes = waiting().map(Writer::bytes_wanted).sum();
 
-            (self.errand).number(&mut local.turn(), &mut desk.wake, only, bytes, ask);
+            (self.errand).number(&mut local.turn(), &mut desk.write_wake, only, bytes, ask);
         } else {
             if let Some((_, basis)) = riders[0].turn.as_ref().filter(|_| self.save.is_none()) {
                 recount::tell_of_read(local, &basis.0.reading);
@@ -181,7 +172,7 @@ impl Writing {
                     bytes,
                 )
             });
-            (self.errand).save(&mut local.turn(), &mut desk.wake, *bytes, save);
+            (self.errand).save(&mut local.turn(), &mut desk.write_wake, *bytes, save);
         }
 
         let age = local.now - *since;
@@ -234,7 +225,7 @@ impl Writing {
             }
         };
         Errand::prepare(&mut local.turn(), &route.key, route.w, self.convoy.since);
-        desk.wake.by(until);
+        desk.write_wake.by(until);
         Some(Progress::UnderWay)
     }
 
@@ -274,7 +265,7 @@ impl Writing {
                 && local.may_yet_answer(owners[0])
                 && !self.errand.is_turned_down()
             {
-                desk.wake.by(deadline);
+                desk.write_wake.by(deadline);
                 return Some(owners[0]);
             }
             self.errand.end(&mut local.peers, None, false);
@@ -315,7 +306,7 @@ impl Writing {
             ..
         }: Offer,
     ) {
-        let issuers_dead = (!dead.is_empty()).then(|| Arc::new(dead.dead()));
+        let dead = dead.dead();
         let mut grants = grants.into_iter();
         let mut stamps = stamps.into_iter();
         let mut doubted = None;
@@ -331,11 +322,11 @@ impl Writing {
                         local.counters.dot_collisions += 1;
                         take_unused_actor(&mut allocation, local.entropy.u64(..));
                     }
-                    writer.take_dots(allocation, receipt, stamped, issuers_dead.clone());
+                    writer.take_dots(allocation, receipt, stamped, &dead);
                 }
                 Some(Grant::DotsAndDeadlines(allocation, receipt, deadlines)) => {
                     writer.repeat_deadlines(*deadlines);
-                    writer.take_dots(allocation, Some(receipt), stamped, issuers_dead.clone());
+                    writer.take_dots(allocation, Some(receipt), stamped, &dead);
                 }
                 Some(Grant::KeyReused) => {
                     local.counters.refused_writes += 1;
@@ -402,13 +393,13 @@ impl Writing {
     }
 
     /// Tells each writer that it is saved, unless it is amended.
-    fn answer(&mut self, local: &mut Local, desk: &mut Desk, home: NodeId, done: Done) {
-        let Done {
+    fn answer(&mut self, local: &mut Local, desk: &mut Desk, home: NodeId, done: &Done) {
+        let &Done {
             is_short,
-            voters,
+            ref voters,
             has_passed_an_owner,
             turn,
-            mut findings,
+            ref findings,
         } = done;
         let convoy = &mut self.convoy;
         let owners = local.owners_of(&convoy.route.key);
@@ -417,20 +408,17 @@ impl Writing {
         local.counters.shared_writes += convoy.riders.len() as u64 - 1;
 
         let has_reported = |node| voters.iter().any(|it: &Voter| it.node == node);
-        let holders = local
-            .peers
-            .holders
-            .of(local.partition_of(&convoy.route.key));
+        let holders = || (local.peers.holders).of(local.partition_of(&convoy.route.key));
         // In a silent holder's place, a read would only ask every owner.
         let is_heard = |it: &Holder| {
-            it.is_covered_by(&voters)
+            it.is_covered_by(voters)
                 || (!has_passed_an_owner && local.peers.link(it.node) == serve::Standing::Silent)
         };
         let may_miss_a_holder = findings.known.is_some()
             && (self.holders.as_ref())
-                .is_none_or(|first| !first.iter().chain(&holders).all(is_heard));
+                .is_none_or(|first| !first.iter().chain(&holders()).all(is_heard));
         let fields = (self.save.take()).map_or_else(SmallVec::new, |(it, _)| it.reported);
-        let mut reports = (findings.known.take()).map_or_else(SmallVec::new, |it| {
+        let mut reports = (findings.known.clone()).map_or_else(SmallVec::new, |it| {
             at_each_turn(it, &convoy.riders, &fields)
         });
         let known = reports.last().cloned();
@@ -449,7 +437,7 @@ impl Writing {
         let is_in_doubt = may_miss_a_holder
             || may_have_caretakers
             || (may_lack_units && (is_disputed || has_passed_an_owner));
-        let laggards = Laggards::new(owners.iter().copied().filter(|it| !has_reported(*it)));
+        let laggards = Laggards::from_iter(owners.iter().copied().filter(|it| !has_reported(*it)));
 
         let has_had_turn = self.errand.takes_turn
             && self
@@ -463,7 +451,7 @@ impl Writing {
         };
         let mut recounts = Vec::new();
         let (mut again, mut adds, mut in_turn) = (Vec::new(), Vec::new(), 0);
-        for mut writer in convoy.riders.drain(..).rev() {
+        for (place, writer) in convoy.riders.iter_mut().enumerate().rev() {
             let told = reports.pop();
             if writer.is_withdrawn {
                 local.reply(writer.ticket, Reply::Refused(Refusal::Unwanted));
@@ -476,13 +464,13 @@ impl Writing {
             let has_kept_turn = has_had_turn && (turn.is_some() || !wants_report || was_told);
             local.counters.turns_lost += u64::from(writer.takes_turn && !has_kept_turn);
             writer.takes_turn &= has_kept_turn;
-            if writer.amend(&findings, now, degraded) {
+            if writer.amend(findings, now, degraded) {
                 local.counters.writes_amended += 1;
                 if !was_told {
                     writer.first_report = told.clone();
                     writer.first_doubt = (is_in_doubt && wants_report).then(|| doubt().into());
                 }
-                again.push(writer);
+                again.push(place);
                 continue;
             }
             let (kept_turns, first_doubt) =
@@ -500,14 +488,14 @@ impl Writing {
                 recounts.push((
                     *doubt,
                     saved.known.clone(),
-                    vec![(ticket, saved)],
+                    vec![(ticket, *saved)],
                     kept_turns,
                 ));
             } else if is_in_doubt && wants_report && !was_told {
                 in_turn += kept_turns;
-                adds.push((ticket, saved));
+                adds.push((ticket, *saved));
             } else {
-                local.reply(ticket, Reply::Saved(saved.into()));
+                local.reply(ticket, Reply::Saved(saved));
             }
         }
         if !adds.is_empty() {
@@ -531,6 +519,7 @@ impl Writing {
                 until: recount::deadline(convoy.since, local.now, round_trip),
             });
         }
+        let again = Vec::from_iter(again.into_iter().map(|it| convoy.riders.swap_remove(it)));
         (desk.write_convoys).send_again(local.now, &convoy.route, convoy.since, again);
     }
 }

@@ -30,7 +30,7 @@ use crate::{
     StillWanted, Ticket, Time, Write, expiry,
 };
 
-pub(super) type WriteConvoys = Convoys<Destination, Writer>;
+pub(super) type WriteConvoys = Convoys;
 
 /// What a write adds to a batch's messages, beside its fields and values.
 const WRITE_OVERHEAD_BYTES: usize = 32;
@@ -89,7 +89,7 @@ pub(super) struct Writer {
     pub before_its_look: Option<Arc<Waiting>>,
     /// Added to the updated context, so that a client who only ever writes gathers no gaps. Only those are added that are dead
     /// on the replicas that save the write too. Any other may be half of a request, which the client's next write would spread.
-    issuers_dead: Option<Arc<Row>>,
+    issuers_dead: Option<Box<Row>>,
     /// Whether an earlier round of storing it was degraded.
     was_degraded: bool,
     /// What was reported in that round. A later report would have the adds that have had their turns since.
@@ -111,6 +111,7 @@ impl Writer {
         write: Write,
         since: Time,
     ) -> Option<Waiting> {
+        convoys.round_trip = local.detector.longest_distance();
         let request = keyed_request(local, &write);
         // Its retry may go through a node that would take the deadline's dot for a mistake.
         if request.is_some() && write.expires_in.is_some() && local.settings.level < Level::V13 {
@@ -221,8 +222,7 @@ impl Writer {
         if self.turn.is_some() {
             return convoys.send_again(now, &to, since, [self].into());
         }
-        let weight = self.weight();
-        convoys.join_since(now, since, to, self, weight);
+        convoys.join(now, to, since, self);
     }
 
     fn new(
@@ -353,7 +353,12 @@ impl Writer {
             }) if self.can_use(allocation, Some(*dot)) => {
                 let stamped = self.stamping.of_a_retry(copy, allocation);
                 self.repeat_deadlines(lifetime::stored_deadlines(copy));
-                self.take_dots(allocation.clone(), Some(*dot), Some(stamped), None);
+                self.take_dots(
+                    allocation.clone(),
+                    Some(*dot),
+                    Some(stamped),
+                    &Row::default(),
+                );
                 Ok(())
             }
             Earlier::Nothing => Ok(()),
@@ -490,7 +495,7 @@ impl Writer {
         mut allocation: Allocation,
         receipt: Option<Dot>,
         stamped: Option<Stamped>,
-        issuers_dead: Option<Arc<Row>>,
+        issuers_dead: &Row,
     ) {
         allocation.timestamp = lifetime::unmarked(allocation.timestamp);
         let context = self.context.as_ref();
@@ -508,13 +513,23 @@ impl Writer {
         self.expect_its_cause();
         self.needs.clear();
         (self.allocation, self.receipt) = (allocation, receipt);
-        self.issuers_dead = issuers_dead;
+        self.issuers_dead = self.news_among(issuers_dead);
+    }
+
+    /// Those of its issuer's `dead` dots that are worth adding to its context. After a fresh read there are none.
+    fn news_among(&self, dead: &Row) -> Option<Box<Row>> {
+        let context = self.context.as_ref().filter(|_| !dead.is_empty())?;
+        let mut news = dead.without(&context.dead());
+        if news.run_count() > Row::FEW_RUNS {
+            news = news.beside(&context.dots().seen().merge(&self.delta.seen()));
+        }
+        (!news.is_empty()).then(|| news.into())
     }
 
     /// Keeps these of its issuer's dead dots out of its updated context.
     pub fn doubt_dead(&mut self, dots: &Row) {
         if let Some(dead) = self.issuers_dead.as_mut().filter(|_| !dots.is_empty()) {
-            *dead = Arc::new(dead.without(dots));
+            **dead = dead.without(dots);
         }
     }
 
@@ -547,10 +562,6 @@ impl Writer {
     fn updated_context(&self, is_degraded: bool) -> Option<Context> {
         let old = self.context.as_ref()?;
         let mut context = match &self.issuers_dead {
-            Some(dead) if dead.run_count() > Row::FEW_RUNS => {
-                let seen = old.dots().seen().merge(&self.delta.seen());
-                old.updated(&self.delta.merge(&dead.beside(&seen)))
-            }
             Some(dead) => old.updated(&self.delta.merge(dead)),
             None => old.updated(&self.delta),
         };
@@ -630,21 +641,22 @@ impl Writer {
         has_one
     }
 
+    /// It is of no use afterwards.
     pub fn saved(
-        self,
+        &mut self,
         known: Option<&Arc<Row>>,
         degraded: bool,
         has_usual_w: bool,
         laggards: Laggards,
-    ) -> Saved {
+    ) -> Box<Saved> {
         let degraded = degraded || self.was_degraded;
         let (context, renewing) = (self.updated_context(degraded), self.renewing.as_ref());
         let delta = match renewing {
             Some(it) => self.delta.merge(&it.delta),
-            None => self.delta,
+            None => std::mem::take(&mut self.delta),
         };
         let late = renewing.filter(|it| it.is_late).map(|_| Renewed::Late);
-        Saved {
+        Box::new(Saved {
             token: self.stamping.token(&delta),
             context,
             known: (self.first_report.as_ref().or(known))
@@ -657,7 +669,7 @@ impl Writer {
             deadline: renewing.and_then(|it| it.outcome(&delta)),
             is_retry: self.stamping.is_retry,
             delta,
-        }
+        })
     }
 }
 
@@ -759,12 +771,15 @@ pub(super) fn pack(key: &Key, level: Level, writers: &[Writer]) -> SharedDelta {
     let receipts = receipts.filter(|it| it.is_seen_by(&delta));
     let receipts = Receipts::new(receipts.collect(), Dots::default());
     let delta = delta.with_receipts(receipts.dots());
-    // Writers that go round again may have had different issuers.
-    let mut issuers = Vec::from_iter(writers.iter().filter_map(|it| it.issuers_dead.as_ref()));
-    issuers.dedup_by(|a, b| Arc::ptr_eq(a, b));
-    let add_news = |all: Row, dead: &Arc<Row>| all.merge(&dead.without(&delta.dead()));
+    let mut issuers_dead = Row::default();
+    for dead in writers.iter().filter_map(|it| it.issuers_dead.as_deref()) {
+        issuers_dead.merge_in(dead);
+    }
+    if !issuers_dead.is_empty() {
+        issuers_dead = issuers_dead.without(&delta.dead());
+    }
     let packed = Delta {
-        issuers_dead: issuers.into_iter().fold(Row::default(), add_news),
+        issuers_dead,
         checks: Checks {
             may_follow_a_merge: writers.iter().any(|it| it.may_follow_a_merge),
             needs_a_second: level >= Level::V13

@@ -552,7 +552,7 @@ impl Progress {
         // Its burials name every line. A copy that has the record's dot has had them too.
         self.token = self.token.merge(&saved.token.without(&Row::default()));
         self.lead = Taking::lead(&saved.delta, request);
-        self.is_on_majority = saved.laggards.nodes().len() + majority(door) <= door.replicas();
+        self.is_on_majority = saved.laggards.len() + majority(door) <= door.replicas();
         self.is_cut_off |= saved.degraded && !(saved.is_on_quorum && self.is_on_majority);
         self.is_inexact |= saved.degraded;
     }

@@ -95,14 +95,17 @@ impl Offsets {
 
     pub fn estimate(&self, own: Timestamp, now: Time) -> Estimate {
         let recent = || (self.heard.iter()).filter(|it| !self.is_alone && now - it.heard < LIFE);
-        let is_confirmed = recent().any(|it| it.at_least <= ALIKE && it.at_most >= -ALIKE);
+        if recent().any(|it| it.at_least <= ALIKE && it.at_most >= -ALIKE) {
+            let (time, is_sure) = (own, true);
+            return Estimate { time, is_sure };
+        }
         let mut offsets = SmallVec::<[i64; 4]>::from_iter(recent().map(|it| it.at_most).chain([0]));
         offsets.sort_unstable();
         // Of any two clocks one is right, so the second from the bottom is not behind.
-        let offset = offsets.get(1).filter(|_| !is_confirmed);
+        let offset = offsets.get(1);
         Estimate {
             time: Timestamp(own.0.saturating_add_signed(offset.copied().unwrap_or(0))),
-            is_sure: self.is_alone || is_confirmed || offsets.len() > 2,
+            is_sure: self.is_alone || offsets.len() > 2,
         }
     }
 }

@@ -1,5 +1,6 @@
 //! What entries, homes and replicas say to each other.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cartwheel_causal::{Allocation, Dot, Dots, Field, Need, Row, Stamp, Timestamp};
@@ -173,7 +174,7 @@ pub(crate) enum ToReplica {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Reply {
     Offer(Offer),
-    Done(Box<Done>),
+    Done(Arc<Done>),
     /// To an edit: "This is my copy now. Work it out again; the key is yours meanwhile."
     Again(Page),
     /// A replica has said [`CopyNews::Moved`], and the home has given the delta up.

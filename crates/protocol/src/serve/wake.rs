@@ -34,6 +34,11 @@ impl Wake {
         self.at = Some(self.at.map_or(at, |earlier| earlier.min(at)));
     }
 
+    /// For one that only collects a single request's times.
+    pub fn take(&mut self) -> Option<Time> {
+        self.at.take()
+    }
+
     /// So many requests have just been looked at.
     pub fn rest(&mut self, requests: usize) {
         const FREE: usize = 100;

@@ -127,10 +127,7 @@ pub(super) fn grant(
     let needs: SmallVec<[&Need; 1]> = new_writes.flat_map(|(write, _)| &write.needs).collect();
     turn.counters.actors_retired += issuer.make_room();
     let dots = issuer.issue(turn.partition_of(key), key, &row, &needs, turn.entropy);
-    let may_strand = !turn.settings.is_told_of_reverts;
-    if let Some(actor) = issuer.drawn.take().filter(|_| may_strand) {
-        turn.store.note_actor(turn.settings.level, actor);
-    }
+    list_new_actor(turn, issuer);
     let receipts = issuer.issue_receipts(key, &row, keyed as u64);
     let mut receipts = receipts.into_iter().flat_map(|span| span.dots());
 
@@ -202,6 +199,14 @@ pub(super) fn grant(
         )
     };
     sifted.into_iter().map(offer).collect()
+}
+
+/// For a later proof of a revert to name.
+pub(super) fn list_new_actor(turn: &mut Turn, issuer: &mut Issuer) {
+    let may_strand = !turn.settings.is_told_of_reverts;
+    if let Some(actor) = issuer.drawn.take().filter(|_| may_strand) {
+        turn.store.note_actor(turn.settings.level, actor);
+    }
 }
 
 /// What other writes, which have dots and have yet to come, may add to a cart.

@@ -130,9 +130,7 @@ impl Numbering {
             copy.unwrap_or(&none),
             turn.entropy,
         );
-        if let Some(actor) = issuer.drawn.take() {
-            turn.store.note_actor(turn.settings.level, actor);
-        }
+        grants::list_new_actor(turn, issuer);
         trace
     }
 

@@ -4,6 +4,7 @@
 //! some apart, the lot splits, and each half keeps all that was known. So each write is saved just when it would be alone.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cartwheel_causal::Timestamp;
@@ -505,7 +506,7 @@ impl Lot {
         let owners = &self.copies.targets[..self.copies.owners.len()];
         let voters = SmallVec::<[_; 3]>::from_iter(self.copies.voters(turn.me));
         let has_reported = |node| voters.iter().any(|it| it.node == node);
-        let done = Done {
+        let done = Arc::new(Done {
             is_short: saved == Saved::Short,
             turn: None,
             has_passed_an_owner: owners.iter().any(|it| {
@@ -517,7 +518,7 @@ impl Lot {
                 clock: self.clock,
                 ..Findings::default()
             },
-        };
+        });
         for place in self.places.iter() {
             let write = &mut cargo.writes[usize::from(place)];
             for asker in write.waiting() {

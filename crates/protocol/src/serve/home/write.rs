@@ -266,36 +266,41 @@ impl Write {
     }
 
     /// Tells its entries that it is saved. `done` has all that the writes of a shipment have in common.
-    pub fn answer(&mut self, turn: &mut Turn, sequels: &Sequels, done: &Done) {
-        let mut done = Box::new(done.clone());
+    pub fn answer(&mut self, turn: &mut Turn, sequels: &Sequels, done: &Arc<Done>) {
+        let mut done = done.clone();
         if let Some(findings) = self.findings.take() {
-            let clock = done.findings.clock;
+            let (clock, done) = (done.findings.clock, Arc::make_mut(&mut done));
             done.findings = Findings { clock, ..*findings };
             self.complete_outlines(turn, &mut done.findings);
         }
         if let Some(mut report) = self.report.take() {
+            let done = Arc::make_mut(&mut done);
             let is_of_its_turn = report.sift(sequels, self.key(), self.id);
             done.turn = is_of_its_turn.then_some(self.id);
             done.findings.known = (report.known).map(|it| tally::before(&it, &report.new_units));
         }
-        let (mut riders, fields) = (std::mem::take(&mut self.riders), self.load.report.as_ref());
-        let (is_shared, last) = (riders.len() > 1, riders.pop().expect("it is answered once"));
-        let mut tell = |rider: &Rider, mut done: Box<Done>| {
+        let mut earlier = None::<&Rider>;
+        let riders = std::mem::take(&mut self.riders);
+        for rider in &riders {
             let (entry, tag) = rider.asker;
-            if is_shared && done.findings.known.is_none() {
-                done.turn = done.turn.and(Some(tag.id));
+            match (
+                &done.findings.known,
+                earlier.replace(rider),
+                &self.load.report,
+            ) {
+                (Some(known), Some(earlier), Some(wanted)) => {
+                    let known = tally::after(known, earlier.row(), &wanted.fields);
+                    Arc::make_mut(&mut done).findings.known = Some(known);
+                }
+                (None, ..) if riders.len() > 1 && done.turn.is_some() => {
+                    Arc::make_mut(&mut done).turn = Some(tag.id)
+                }
+                _ => {}
             }
             if rider.is_waiting {
-                turn.peers.reply(entry, tag, Reply::Done(done));
-            }
-        };
-        for rider in &riders {
-            tell(rider, done.clone());
-            if let Some((known, wanted)) = done.findings.known.as_mut().zip(fields) {
-                *known = tally::after(known, rider.row(), &wanted.fields);
+                turn.peers.reply(entry, tag, Reply::Done(done.clone()));
             }
         }
-        tell(&last, done);
     }
 
     fn complete_outlines(&self, turn: &mut Turn, findings: &mut Findings) {
