@@ -24,7 +24,6 @@ use crate::labels::{Label, Labels};
 use crate::moves::among;
 use crate::row::{DEAD, Run, State};
 use crate::scratch::with_table;
-use crate::spans;
 use crate::takings::Caveats;
 use crate::{Field, Lane, Malformed, Row, TAKINGS_FIELD, Timestamp};
 
@@ -84,15 +83,23 @@ impl Context {
         for (new_state, (_, states)) in (0..).zip(&names) {
             renumbered[states.clone()].fill(new_state);
         }
-        let mut runs = Vec::with_capacity(row.runs.len());
-        for &Run { span, state } in &row.runs {
+        let mut runs = Vec::with_capacity(row.runs.len().min(4 * names.len() + 12));
+        let mut all = row.runs.iter().filter_map(|&Run { span, state }| {
             let state = renumbered.get(state as usize).copied().unwrap_or(DEAD);
             let is_trace = state == DEAD
                 && (span.lane.holds_traces()
                     || [Lane::LAST_PLACE, Lane::SEQUENCE_BEGINS].contains(&span.lane));
-            if !is_trace {
-                spans::push(&mut runs, span, state);
+            (!is_trace).then_some(Run { span, state })
+        });
+        // A busy line's runs mostly join.
+        if let Some(mut open) = all.next() {
+            for run in all {
+                match (open.state, open.span.bound()) == (run.state, run.span.first()) {
+                    true => open.span.end = run.span.end,
+                    false => runs.push(std::mem::replace(&mut open, run)),
+                }
             }
+            runs.push(open);
         }
         let row = Row {
             labels: Labels::of_fields(names.iter().map(|(name, _)| &name[..])),

@@ -29,6 +29,7 @@ impl Actor {
             .map(move |it| Self::from_random(bits.wrapping_add(STRIDE.wrapping_mul(it))))
     }
 
+    #[inline]
     pub fn lane(self, number: u16) -> Lane {
         debug_assert!(number < Self::LANES);
         Lane(self.0 << LANE_BITS | u64::from(number))
@@ -40,10 +41,12 @@ impl Actor {
 pub struct Lane(pub u64);
 
 impl Lane {
+    #[inline]
     pub fn actor(self) -> Actor {
         Actor(self.0 >> LANE_BITS)
     }
 
+    #[inline]
     pub fn number(self) -> u16 {
         (self.0 % u64::from(Actor::LANES)) as u16
     }
@@ -78,6 +81,7 @@ impl Dot {
     };
 
     /// This dot alone.
+    #[inline]
     pub fn span(self) -> Span {
         Span {
             lane: self.lane,
@@ -118,15 +122,18 @@ impl Span {
     /// largest quantity to one line to get here, and the line then moves to another lane.
     pub const LIMIT: u64 = 1 << 48;
 
+    #[inline]
     pub fn units(self) -> u64 {
         self.end - self.start
     }
 
     /// Whether a span that came from outside can be put in a row.
+    #[inline]
     pub fn is_valid(self) -> bool {
         self.start < self.end && self.end <= Self::LIMIT
     }
 
+    #[inline]
     pub fn first(self) -> Dot {
         Dot {
             lane: self.lane,
@@ -135,6 +142,7 @@ impl Span {
     }
 
     /// The dot just past the last.
+    #[inline]
     pub fn bound(self) -> Dot {
         Dot {
             lane: self.lane,
@@ -150,6 +158,7 @@ impl Span {
     }
 
     /// The part that lies at or after `from` and before `until`, if any does.
+    #[inline]
     pub fn within(mut self, from: Dot, until: Option<Dot>) -> Option<Self> {
         if self.bound() <= from || until.is_some_and(|until| until <= self.first()) {
             return None;

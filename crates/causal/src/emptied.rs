@@ -28,6 +28,7 @@ impl Lane {
     }
 
     /// The lane whose shadow this is, if it is one.
+    #[inline]
     pub fn shadowed(self) -> Option<Self> {
         self.0.checked_sub(SHADOW).map(Self)
     }

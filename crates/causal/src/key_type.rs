@@ -159,6 +159,7 @@ impl Row {
             // Reserved fields sort after all items.
             KeyType::Hash => (self.labels.iter().find(|it| it.kind.is_contents()))
                 .is_some_and(|it| is_item(it.field)),
+            _ if self.last_field().is_none() => false,
             KeyType::String => self.has_line(STRING_FIELD) || has_any(STRING_INCREMENTS),
             KeyType::List => has_any(ELEMENTS),
             KeyType::Set => has_any(MEMBERS),
@@ -168,7 +169,7 @@ impl Row {
 
     /// A live field of each type but the hash that the row holds.
     pub fn fields_of_other_types(&self) -> impl Iterator<Item = &[u8]> {
-        let firsts: &[u8] = match self.last_field().is_none_or(is_item) {
+        let firsts: &[u8] = match self.last_field().is_none() {
             true => &[],
             false => &[STRING_INCREMENTS, ELEMENTS, MEMBERS, SCORED_MEMBERS],
         };

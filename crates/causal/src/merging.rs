@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use crate::labels::Kind;
+use crate::labels::{Kind, Label};
 use crate::row::{DEAD, Run, Stage, State};
 use crate::spans::{self, Cursor, Edits};
 use crate::stamps::StampEdits;
@@ -36,14 +36,7 @@ impl Row {
             true => (other, self),
             false => (self, other),
         };
-        let mut merged = Self {
-            labels: long.labels.clone(),
-            runs: spans::with_room(&long.runs, short.runs.len().min(4)),
-            stamps: long.stamps.with_room_for(&short.stamps),
-            aliases: long.aliases.clone(),
-            burials: long.burials.clone(),
-            receipts: long.receipts.clone(),
-        };
+        let mut merged = long.with_room(short.runs.len().min(4));
         merged.merge_in(short);
         merged
     }
@@ -59,6 +52,35 @@ impl Row {
         if other.receipts.is_some() {
             self.receipts = Some(self.receipts().or(other.receipts()).into());
         }
+    }
+
+    /// Whether a merge with `other` would leave this row as it is. Unlike [`Self::covers`], it tells two writes with one dot apart.
+    pub fn has_merged(&self, other: &Self) -> bool {
+        if self.has_notes() || other.has_notes() {
+            return self.merge(other) == *self;
+        }
+        let (mut own, mut stamps) = (
+            Cursor(&self.runs),
+            StampEdits::new(&self.stamps, &other.stamps),
+        );
+        for &Run { mut span, state } in &other.runs {
+            let theirs = other.labels.get(state);
+            while let Some((dots, mine)) = own.split_off(&mut span) {
+                let Some(mine) = mine.map(|it| self.labels.get(*it)) else {
+                    return false;
+                };
+                let Some(mine) = mine else { continue };
+                let progress = |it: Label| it.kind == Kind::Superseded;
+                if theirs.is_none_or(|it| it != mine && (progress(mine), mine) < (progress(it), it))
+                {
+                    return false;
+                }
+                if !progress(mine) {
+                    stamps.merge(dots);
+                }
+            }
+        }
+        stamps.finish().is_empty() && self.receipts().includes(other.receipts())
     }
 
     /// Merges all of `rows`, and leaves them empty. It merges by halves, because merging one at a time could move the
@@ -202,7 +224,6 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::labels::Label;
     use crate::{Assignment, Context, Dot, Lane, Stamp, Timestamp};
 
     /// Few dots, fields and times, so that they often meet.
@@ -290,6 +311,7 @@ mod tests {
             merged.merge_in(&other);
             prop_assert_eq!(model(&merged), expected);
             prop_assert_eq!(&merged, &other.merge(&one));
+            prop_assert_eq!((one.has_merged(&other), merged.has_merged(&other)), (merged == one, true));
             prop_assert_eq!(Row::decode(&merged.encode()), Ok(merged));
         }
 

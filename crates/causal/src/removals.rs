@@ -17,6 +17,7 @@ impl Actor {
 }
 
 impl Lane {
+    #[inline]
     pub fn holds_traces(self) -> bool {
         self.shadowed().is_some() && self.number() == Actor::LANES - 1
     }

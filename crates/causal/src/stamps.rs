@@ -11,7 +11,7 @@ use std::num::NonZeroU64;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::labels::{Label, Labels};
+use crate::labels::{Kind, Label, Labels};
 use crate::row::{Run, Stage, State};
 use crate::spans::{self, Cursor, Edits};
 use crate::{Dot, Row, Span, Timestamp};
@@ -212,9 +212,17 @@ impl Stamps {
         self.0.len() > MOST_OF_ONE_BIRTH
     }
 
-    /// A copy that seldom has to grow when `other` is merged into it.
-    pub fn with_room_for(&self, other: &Self) -> Self {
-        Self(spans::with_room(&self.0, other.0.len().min(4)))
+    /// A copy with room for so many more, unless it has none.
+    pub fn with_room(&self, more: usize) -> Self {
+        Self(spans::with_room(
+            &self.0,
+            if self.is_empty() { 0 } else { more },
+        ))
+    }
+
+    #[inline]
+    pub fn warm(&self) -> u64 {
+        crate::scratch::touch(&self.0, |it| it.1.made)
     }
 
     pub fn edit(&mut self, edits: &Edits<Stamped>) {
@@ -243,6 +251,16 @@ impl Row {
                 run = runs.next();
             }
         })
+    }
+
+    /// The latest birth among its stamps, if it has only items, and every stamp has one. It is quicker than asking [for each](Self::live_stamps).
+    pub fn latest_birth_of_items(&self) -> Option<Timestamp> {
+        let (mut flags, mut latest) = (Flat::HAS_BIRTH, None);
+        for (_, stamp) in &self.stamps.0 {
+            (flags, latest) = (flags & stamp.flags, latest.max(Some(stamp.born)));
+        }
+        let is_plain = self.last_field().is_none() && !self.labels.has_any(Kind::is_bookkeeping);
+        latest.filter(|_| flags != 0 && is_plain).map(Timestamp)
     }
 
     /// The time, the first dot and the name of each line's oldest write. The time is 0 if it is not known. The writes of one merge

@@ -30,7 +30,7 @@ pub(crate) fn why_no_sum<'a>(
         return Some(Refusal::OnlyAString);
     }
     // No add counts beside text, even if a concurrent number is what shows.
-    let refusal = |(field, units): (&Field, u32)| match cart.line(field)?.sum() {
+    let refusal = |(field, units): (&Field, u32)| match cart.sum(field)? {
         None => Some(Refusal::NotANumber),
         Some(sum) => {
             (units > 0 && sum + i128::from(units) > i64::MAX.into()).then_some(Refusal::Overflow)

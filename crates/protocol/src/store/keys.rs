@@ -13,6 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cartwheel_causal::{Malformed, Row};
 use cartwheel_ring::{Key, Layout};
+use smallvec::SmallVec;
 
 use super::layout::{self, StoredRow};
 use super::{Digest, RowId, Store, StoreUnavailable};
@@ -23,6 +24,8 @@ const SHARDS: usize = 256;
 const OVERHEAD: usize = 144;
 /// So many are let go together, so that their fetches from main memory overlap.
 const LET_GO_AT_ONCE: usize = 32;
+/// After so many lookups of other keys, a row has probably left the processor's caches.
+const LOOKUPS_TO_COOL: u32 = 1024;
 /// The decoded rows of the requests under way need about this much.
 const LEAST_DECODED_BYTES: usize = 2 << 20;
 
@@ -62,6 +65,8 @@ pub(crate) struct Slot {
     generation: u8,
     /// The [`Keys::epoch`] in which it was made.
     epoch: u32,
+    /// [`Keys::hits`] as its decoded row was last asked for.
+    asked_at: u32,
 }
 
 impl Slot {
@@ -87,6 +92,12 @@ impl Slot {
     /// The key with its name, which is stored while anything in the row is live.
     pub fn name(&self) -> Option<Key> {
         Key::from_bytes(StoredRow::of(&self.stored)?.key)
+    }
+
+    fn warm(&self) -> u64 {
+        let bytes = self.stored.iter().step_by(64).take(6);
+        let row = self.decoded.as_deref().map_or(0, Row::warm);
+        bytes.fold(row, |sum, it| sum ^ u64::from(*it))
     }
 
     fn has(&self, encoded: &[u8]) -> bool {
@@ -197,22 +208,25 @@ impl Keys {
         self.peek_mut(id)?.decoded.as_mut()
     }
 
-    /// Says whether there is such a slot.
+    /// Says whether there is such a slot, and if so whether its row is decoded.
     #[inline]
-    fn touch(&mut self, id: RowId) -> bool {
+    fn touch(&mut self, id: RowId, is_for_its_row: bool) -> Option<bool> {
         let shard = self.shard_of(id);
         let shard = &mut self.shards[shard];
-        let Some(slot) = (shard.slots.get_mut(&Hashed(id))).filter(|it| it.is_current(self.epoch))
-        else {
-            return false;
-        };
+        let slot = (shard.slots.get_mut(&Hashed(id))).filter(|it| it.is_current(self.epoch))?;
         self.hits += 1;
+        let (now, is_decoded) = (self.hits as u32, slot.decoded.is_some());
+        if is_for_its_row
+            && now.wrapping_sub(std::mem::replace(&mut slot.asked_at, now)) > LOOKUPS_TO_COOL
+        {
+            std::hint::black_box(slot.warm());
+        }
         if std::mem::replace(&mut slot.generation, shard.generation) != shard.generation {
             shard.old_bytes -= slot.cost();
             shard.young_bytes += slot.cost();
             shard.sweep_beyond(self.bytes_per_half);
         }
-        true
+        Some(is_decoded)
     }
 
     fn put(&mut self, id: RowId, entry: &Entry, decoded: Option<Arc<Row>>) {
@@ -309,25 +323,50 @@ impl Store {
     /// A key's slot, whose row may not be decoded.
     #[inline]
     pub(super) fn load_slot(&mut self, id: RowId) -> Result<&Slot, StoreUnavailable> {
+        self.fill_slot(id, false)?;
+        Ok(self.keys.peek(id).expect("a sweep spares what is young"))
+    }
+
+    /// Says whether its row is decoded.
+    #[inline]
+    fn fill_slot(&mut self, id: RowId, is_for_its_row: bool) -> Result<bool, StoreUnavailable> {
         if !self.is_open() {
             return Err(StoreUnavailable);
         }
-        if !self.keys.touch(id) {
-            let stored = self.staging.get(&layout::row_entry(id))?;
-            let entry = Entry::of(&self.layout, id, stored.as_deref())
-                .ok_or_else(|| self.staging.damaged("a stored key cannot be decoded"))?;
-            self.keys.misses += 1;
-            self.keep_found(id, stored.as_deref());
-            self.keys.put(id, &entry, None);
+        if let Some(is_decoded) = self.keys.touch(id, is_for_its_row) {
+            return Ok(is_decoded);
         }
-        Ok(self.keys.peek(id).expect("a sweep spares what is young"))
+        let stored = self.staging.get(&layout::row_entry(id))?;
+        let entry = Entry::of(&self.layout, id, stored.as_deref())
+            .ok_or_else(|| self.staging.damaged("a stored key cannot be decoded"))?;
+        self.keys.misses += 1;
+        self.keep_found(id, stored.as_deref());
+        self.keys.put(id, &entry, None);
+        Ok(false)
+    }
+
+    /// Has the processor fetch some keys' slots from main memory together, which takes little longer than for one. It reads no disk.
+    #[allow(dead_code)]
+    pub fn warm(&self, keys: impl IntoIterator<Item = impl Keyed>) {
+        const AT_ONCE: usize = 16;
+        let mut ids = keys.into_iter().map(|it| self.id_of(it)).peekable();
+        while ids.peek().is_some() {
+            // Each loop is short, so that the processor runs ahead to its next loads.
+            let ids = SmallVec::<[_; AT_ONCE]>::from_iter(ids.by_ref().take(AT_ONCE));
+            let slots = SmallVec::<[_; AT_ONCE]>::from_iter(
+                ids.iter().filter_map(|it| self.keys.peek(*it)),
+            );
+            let rows = slots.iter().filter_map(|it| it.decoded.as_deref());
+            std::hint::black_box(rows.fold(0, |sum, it| sum ^ it.warm_in_part()));
+            std::hint::black_box(slots.iter().fold(0, |sum, it| sum ^ it.warm()));
+        }
     }
 
     /// All that is stored of a key's row, for one lookup.
     #[inline]
     pub fn slot(&mut self, key: impl Keyed) -> Result<&Slot, StoreUnavailable> {
         let id = self.id_of(key);
-        if self.load_slot(id)?.decoded.is_none() && self.keys.decode(id).is_err() {
+        if !self.fill_slot(id, true)? && self.keys.decode(id).is_err() {
             return Err(self.staging.damaged("a stored row cannot be decoded"));
         }
         Ok(self.keys.peek(id).expect("it has just been loaded"))
@@ -456,7 +495,9 @@ mod tests {
             for rewritten in [number, number.max(40) - 39] {
                 keys.put(id(rewritten), &entry(&vec![0; number % 1000]), None);
             }
-            assert!(keys.touch(id(0)) && keys.peek(id(0)).unwrap().encoded() == "hot");
+            assert!(
+                keys.touch(id(0), true).is_some() && keys.peek(id(0)).unwrap().encoded() == "hot"
+            );
             let held = keys.shards.iter().flat_map(|shard| shard.slots.values());
             assert_eq!(keys.bytes(), held.map(Slot::cost).sum());
             assert!(keys.bytes() < BYTES + 2000);
