@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 use std::sync::Arc;
 
-use cartwheel_causal::{Allocation, KeyType, LINE_BYTES, Need, Row};
+use cartwheel_causal::{Allocation, KeyType, LINE_BYTES, Need, Purpose, Row};
 use cartwheel_ring::{Key, Space};
 use smallvec::SmallVec;
 
@@ -158,7 +158,12 @@ pub(super) fn grant(
                     };
                     numbered.first = numbered.first.or(allocation.spans.first().copied());
                     if write.request.is_none() {
-                        numbered.unkeyed.extend_from_slice(&allocation.spans);
+                        let line = |need: &Need| {
+                            (key.space() == Space::Cart && need.purpose == Purpose::Contents)
+                                .then(|| need.field.clone())
+                        };
+                        let lines = write.needs.iter().map(line);
+                        (numbered.unkeyed).extend(allocation.spans.iter().copied().zip(lines));
                     }
                     Grant::Dots(
                         allocation,

@@ -365,7 +365,7 @@ impl Numbering {
     /// in a table, and nothing worse.
     fn tidy(&mut self, turn: &mut Turn) {
         for (key, dots) in self.offers.take_unused(turn.peers) {
-            let is_buried = turn.takes_rows() && turn.keep_bare(&key, &Row::killing(dots)).is_ok();
+            let is_buried = turn.takes_rows() && turn.keep_bare(&key, &Row::voiding(dots)).is_ok();
             turn.counters.allocations_voided += u64::from(is_buried);
             self.closed.push(key);
         }

@@ -1,13 +1,13 @@
 //! The offers that a home has made, until it hears how their writes have ended.
 //!
-//! Dots that are numbered and never stored would be a gap in the row for good, so they are declared dead. Either end may have been
+//! Dots that are numbered and never stored would be a gap in the row for good, so they are declared dead, or superseded in their line. Either end may have been
 //! put back to a snapshot, so that takes three things:
 //!
 //! 1. A witness has acknowledged them. Otherwise a lost past may have given them to another write.
 //! 2. Their write is saved under other dots. A lost past may have saved it under these.
 //! 3. It has no idempotency key. The lost past's copy would be its twin, and twins die together.
 
-use cartwheel_causal::{Row, Span};
+use cartwheel_causal::{Field, Row, Span};
 use cartwheel_channel::Fate;
 use cartwheel_ring::{Key, NodeId};
 use smallvec::SmallVec;
@@ -29,7 +29,8 @@ const HOT_IN_A_LARGE_CLUSTER: usize = 4;
 
 /// An entry's request.
 pub(super) type Asker = (NodeId, Tag);
-pub(super) type Spans = SmallVec<[Span; 1]>;
+/// Each with its line, if it was to be units or a value in a cart.
+pub(super) type Spans = SmallVec<[(Span, Option<Field>); 1]>;
 
 /// One numbering of a request.
 pub(super) struct Numbered {

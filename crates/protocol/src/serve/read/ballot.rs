@@ -476,14 +476,3 @@ pub(crate) struct Terms {
     /// Receipts that all copies have are then on both sides of any cut.
     spans_data_centers: bool,
 }
-
-trait Merged {
-    /// Unlike [`Row::covers`], it tells two writes with one dot apart.
-    fn has_merged(&self, other: &Row) -> bool;
-}
-
-impl Merged for Row {
-    fn has_merged(&self, other: &Row) -> bool {
-        self.merge(other) == *self
-    }
-}
