@@ -351,3 +351,14 @@ fn adds_to_the_lines_of_a_large_cart_do_not_grow_it() {
         assert_eq!(cart.row.quantity(format!("sku{line}").as_bytes()), 24);
     }
 }
+
+#[test]
+fn concurrent_sets_do_not_cut_the_adds_between_them_into_runs() {
+    let (mut cart, seen) = Cart::with_three_mugs();
+    for number in 0..100 {
+        cart.write(1, &seen, &[set("mug", number)]);
+        cart.write(1, &Row::default(), &[add("mug", 1)]);
+    }
+    assert_eq!(cart.mugs(), Some(Value::Number(199)));
+    assert!(cart.row.run_count() < 110, "{:?}", cart.row);
+}
