@@ -13,7 +13,7 @@ use crate::{Command, Footing, Step, When};
 /// The most changes that one write may have. Their quantities then add up within 32 bits.
 pub const MAX_CHANGES: usize = 1000;
 /// A job takes no further command that would bring its names and values to more than this.
-const MOST_BYTES: usize = 64 << 10;
+pub(crate) const MOST_BYTES: usize = 64 << 10;
 
 /// Commands in the order of their replies. There is at least one.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -87,6 +87,10 @@ impl Job {
 
     pub fn into_commands(self) -> impl Iterator<Item = Command> {
         self.commands.into_iter()
+    }
+
+    pub fn has_a_script(&self) -> bool {
+        self.commands.iter().any(Command::has_a_script)
     }
 
     /// The size of its names and values.
@@ -169,11 +173,12 @@ impl Job {
     }
 }
 
-/// Nothing says what a script will change, so it fills its job.
-fn weight(command: &Command) -> (usize, usize) {
-    if command.has_a_script() {
-        return (MAX_CHANGES, MOST_BYTES);
-    }
+/// A script counts as one change, until it is [run](crate::Run).
+pub(crate) fn weight(command: &Command) -> (usize, usize) {
+    let bytes = |step: &Step| match step {
+        Step::Script(it) => it.keys.iter().chain(&it.args).map(|it| it.len()).sum(),
+        step => step.bytes(),
+    };
     let changes = command.steps.iter().map(|step| step.changes().max(1));
-    (changes.sum(), command.steps.iter().map(Step::bytes).sum())
+    (changes.sum(), command.steps.iter().map(bytes).sum())
 }

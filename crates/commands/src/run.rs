@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::draft::{Draft, gives_a_deadline};
 use crate::entries::entries;
+use crate::job::{MAX_CHANGES, MOST_BYTES, weight};
 use crate::pattern::Search;
 use crate::{
     Command, Footing, Interpreter, Job, Protocol, Reply, ReplyTooLarge, Script, Step, View,
@@ -43,7 +44,7 @@ pub struct Outcome {
     /// To be written together, with the context of the row. There is no write if there are none.
     pub changes: Vec<Change>,
     /// For the first so many commands, at least one. The others have not run, and are to be a job of their own: the first of
-    /// them has a long reply, or would undo the renewal of a key that is out of sight.
+    /// them has a long reply, would undo the renewal of a key that is out of sight, or comes after scripts that have filled the job.
     pub answers: Vec<Answer>,
     /// The concurrent versions that a `SET` has replaced, apart from the one that `GET` would have shown.
     pub replaced_versions: usize,
@@ -97,7 +98,7 @@ impl Job {
     pub fn run_with(
         &self,
         basis: Basis,
-        interpreter: &Interpreter,
+        interpreter: &dyn Interpreter,
     ) -> Result<Outcome, ReplyTooLarge> {
         let mut run = Run::new(self, basis);
         run.interpreter = Some(interpreter);
@@ -116,7 +117,9 @@ pub struct Run<'a> {
     reply: Reply,
     /// That of an `HSCAN` which is partly done.
     search: Option<Search>,
-    interpreter: Option<&'a Interpreter<'a>>,
+    interpreter: Option<&'a dyn Interpreter>,
+    /// The changes and bytes of the commands so far, with the steps that their scripts have taken.
+    weight: (usize, usize),
 }
 
 /// Takes a step, unless it has more matching to do, which is then left in `search`.
@@ -167,6 +170,7 @@ impl<'a> Run<'a> {
             reply: Reply::new(Protocol::Resp2),
             search: None,
             interpreter: None,
+            weight: (0, 0),
         }
     }
 
@@ -178,18 +182,36 @@ impl<'a> Run<'a> {
     /// Takes one step of one command, or matches a little. It must not be called again once it has given the outcome.
     pub fn advance(&mut self) -> ControlFlow<Result<Outcome, ReplyTooLarge>> {
         let done = self.answers.len();
-        let must_wait = |it: &Command| self.draft.renews_unseen() && it.may_write();
         let next = self.commands.get(done);
-        let Some(command) = next.filter(|it| self.steps > 0 || !must_wait(it)) else {
+        let has_begun = self.steps > 0 || self.is_matching();
+        let Some(command) = next.filter(|it| has_begun || self.admits(it)) else {
             return Break(Ok(self.finish()));
         };
         match self.take_step(command) {
             Ok(()) => {}
             Err(too_large) if done == 0 => return Break(Err(too_large)),
             // It may have made some of its changes.
-            Err(ReplyTooLarge) => *self = Self::of(&self.commands[..done], self.basis),
+            Err(ReplyTooLarge) => {
+                *self = Self {
+                    interpreter: self.interpreter,
+                    ..Self::of(&self.commands[..done], self.basis)
+                }
+            }
         }
         Continue(())
+    }
+
+    /// Whether the next command is to be part of this write. The first always is.
+    fn admits(&mut self, command: &Command) -> bool {
+        if let Some(interpreter) = self.interpreter {
+            let (changes, bytes) = weight(command);
+            self.weight = (self.weight.0 + changes, self.weight.1 + bytes);
+            let has_room = self.weight.0 <= MAX_CHANGES && self.weight.1 <= MOST_BYTES;
+            if !(interpreter.begin_command() && has_room || self.answers.is_empty()) {
+                return false;
+            }
+        }
+        !(self.draft.renews_unseen() && command.may_write())
     }
 
     fn take_step(&mut self, command: &Command) -> Result<(), ReplyTooLarge> {
@@ -241,8 +263,11 @@ impl<'a> Run<'a> {
 
     fn run_script(&mut self, script: &Script) -> Result<(), ReplyTooLarge> {
         let (mut draft, mut result) = (self.draft.clone(), Reply::new(self.reply.protocol));
-        draft.max_reply_bytes = STEP_REPLY_BYTES;
+        let room = std::mem::replace(&mut draft.max_reply_bytes, STEP_REPLY_BYTES);
         let mut stepper = |step: &Step| {
+            if step.changes() > 0 {
+                self.weight = (self.weight.0 + step.changes(), self.weight.1 + step.bytes());
+            }
             let (mut search, mut reply) = (None, Reply::new(Protocol::Resp2));
             while reply.bytes.is_empty() {
                 take_or_match(&mut draft, step, &mut search, &mut reply)?;
@@ -250,15 +275,15 @@ impl<'a> Run<'a> {
             Ok(reply.bytes)
         };
         let interpreter = self.interpreter.expect("such a job is given one");
-        match interpreter(script, &mut stepper, &mut result) {
+        match interpreter.run(script, &mut stepper, &mut result) {
             Ok(()) => {
                 self.draft = draft;
                 self.reply.bytes.append(&mut result.bytes);
             }
             Err(error) => error.write(&mut self.reply),
         }
-        self.draft.max_reply_bytes = self.basis.max_reply_bytes;
-        self.reply.fits(self.basis.max_reply_bytes)
+        self.draft.max_reply_bytes = room;
+        self.reply.fits(room)
     }
 
     fn why_not(&self, command: &Command) -> Option<Unfounded> {

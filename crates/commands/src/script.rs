@@ -19,9 +19,14 @@ pub type Stepper<'a> = dyn FnMut(&Step) -> Result<Vec<u8>, ReplyTooLarge> + 'a;
 /// Why a script did not end: Redis's error, with its code. None of its steps counts.
 pub struct ScriptError(pub String);
 
-/// Runs a script, and writes what it returns.
-pub type Interpreter<'a> =
-    dyn Fn(&Script, &mut Stepper, &mut Reply) -> Result<(), ScriptError> + Sync + 'a;
+/// The language, and the limits of scripts.
+pub trait Interpreter: Sync {
+    /// Runs a script, and writes what it returns.
+    fn run(&self, script: &Script, _: &mut Stepper, _: &mut Reply) -> Result<(), ScriptError>;
+
+    /// Gives a job's next command limits of its own. False if the job has had its time, so that the command must wait for another.
+    fn begin_command(&self) -> bool;
+}
 
 impl ScriptError {
     pub fn write(&self, reply: &mut Reply) {

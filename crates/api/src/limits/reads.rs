@@ -91,12 +91,20 @@ pub trait ReplyMemory {
     where
         Self: Sync,
     {
+        self.reserve_in(Pool::Replies, bytes)
+    }
+
+    /// Spare memory if there is some, and otherwise the pool's.
+    fn reserve_in(&self, pool: Pool, bytes: usize) -> impl Future<Output = MemoryPermit> + Send
+    where
+        Self: Sync,
+    {
         async move {
             if let Some(permit) = MemoryPermit::try_spare(self.client(), bytes) {
                 return permit;
             }
             self.wait_until_first().await;
-            MemoryPermit::reserve(self.client(), Pool::Replies, bytes).await
+            MemoryPermit::reserve(self.client(), pool, bytes).await
         }
     }
 }

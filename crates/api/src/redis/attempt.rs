@@ -385,13 +385,14 @@ impl<'a> Attempt<'a> {
         max_reply_bytes: usize,
         holds_the_key: bool,
     ) -> Result<Result<Outcome, ReplyTooLarge>, Failure> {
-        if self.job.commands()[0].has_a_script() {
+        if self.job.has_a_script() {
             let (store, job, found) = (
                 self.execution.environment.store,
                 self.job.clone(),
                 found.clone(),
             );
-            let run = move |lua: &Interpreter| job.run_with(basis_of(&found, max_reply_bytes), lua);
+            let run =
+                move |lua: &dyn Interpreter| job.run_with(basis_of(&found, max_reply_bytes), lua);
             let credential = self.execution.environment.client.credential();
             let running = Box::pin(store.scripts.run(
                 &store.checker,

@@ -14,7 +14,6 @@ use std::time::Instant;
 
 use bytes::{Buf, BytesMut};
 use futures_util::FutureExt;
-use futures_util::future::OptionFuture;
 use tokio::io::ReadBuf;
 
 use super::execution::Environment;
@@ -76,9 +75,9 @@ pub async fn serve_connection(
     _ = rounds.await;
     if environment.writes_several_keys() {
         client.timer.set(WaitingOn::Node);
-        // Nobody will read the replies, and the command may need their memory.
-        let command = { connection }.pipeline.into_first();
-        OptionFuture::from(command).await;
+        // Nobody will read the replies, and those commands may need their memory.
+        let rest = { connection }.pipeline.into_rest_of(&environment.end());
+        rest.await;
     }
 }
 

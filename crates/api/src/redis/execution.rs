@@ -1,6 +1,6 @@
 //! What a command that takes several steps may ask of its connection: its turn, memory, and the node's answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -28,18 +28,25 @@ pub struct Environment<'a> {
     pub finished: Mutex<Vec<Finished>>,
     front: Mutex<Front>,
     is_out_of_time: AtomicBool,
-    writes_several_keys: AtomicBool,
+    /// The commands that are between two of their keys' writes.
+    writing_several_keys: Mutex<BTreeSet<Sequence>>,
+    how_many_write_several: AtomicUsize,
     /// The commands that [wait to hear from the client](ReplyMemory::hear_client), each with the first byte of its reply.
     unheard: Mutex<BTreeMap<Sequence, u8>>,
     heard: Notify,
 }
 
 /// While this lives, a connection that ends [waits for its command](super::connection).
-pub struct WritingSeveralKeys<'a>(&'a AtomicBool);
+pub struct WritingSeveralKeys<'a>(Execution<'a>);
 
 impl Drop for WritingSeveralKeys<'_> {
     fn drop(&mut self) {
-        self.0.store(false, Relaxed);
+        let Execution {
+            environment,
+            sequence,
+        } = self.0;
+        (environment.writing_several_keys.lock().unwrap()).remove(&sequence);
+        environment.how_many_write_several.fetch_sub(1, Relaxed);
     }
 }
 
@@ -47,6 +54,8 @@ impl Drop for WritingSeveralKeys<'_> {
 #[derive(Default)]
 struct Front {
     first: Option<Sequence>,
+    /// The connection has ended, so no reply waits behind another.
+    is_over: bool,
     waiters: Waiters,
 }
 
@@ -59,20 +68,21 @@ impl<'a> Environment<'a> {
             finished: Mutex::default(),
             front: Mutex::default(),
             is_out_of_time: AtomicBool::new(false),
-            writes_several_keys: AtomicBool::new(false),
+            writing_several_keys: Mutex::default(),
+            how_many_write_several: AtomicUsize::new(0),
             unheard: Mutex::default(),
             heard: Notify::new(),
         }
     }
 
-    /// Only for the command that [is first](ReplyMemory::wait_until_first), so there is one at a time.
-    pub fn write_several_keys(&self) -> WritingSeveralKeys<'_> {
-        self.writes_several_keys.store(true, Relaxed);
-        WritingSeveralKeys(&self.writes_several_keys)
+    pub fn writes_several_keys(&self) -> bool {
+        self.how_many_write_several.load(Relaxed) > 0
     }
 
-    pub fn writes_several_keys(&self) -> bool {
-        self.writes_several_keys.load(Relaxed)
+    /// Call when the connection ends. Gives the commands that must go on all the same.
+    pub fn end(&self) -> BTreeSet<Sequence> {
+        self.front.lock().unwrap().is_over = true;
+        self.writing_several_keys.lock().unwrap().clone()
     }
 
     /// Whether any command waits to hear from the client.
@@ -150,7 +160,15 @@ impl From<Found> for Snapshot {
     }
 }
 
-impl Execution<'_> {
+impl<'a> Execution<'a> {
+    pub fn write_several_keys(self) -> WritingSeveralKeys<'a> {
+        (self.environment.writing_several_keys.lock().unwrap()).insert(self.sequence);
+        self.environment
+            .how_many_write_several
+            .fetch_add(1, Relaxed);
+        WritingSeveralKeys(self)
+    }
+
     /// After an error, the command must do nothing with that key.
     pub async fn wait_for(&self, turn: &Turn) -> Result<(), Failure> {
         turn.come().await;
@@ -250,7 +268,7 @@ impl ReplyMemory for Execution<'_> {
     async fn wait_until_first(&self) {
         poll_fn(|cx| {
             let mut front = self.environment.front.lock().unwrap();
-            if front.first == Some(self.sequence) {
+            if front.first == Some(self.sequence) || front.is_over {
                 return Poll::Ready(());
             }
             front.waiters.add(self.sequence, cx.waker());

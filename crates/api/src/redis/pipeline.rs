@@ -8,7 +8,7 @@
 //! When the node has no room for a command, the next are left unread until it has room for many. Commands
 //! that wait in the socket cost nothing, where as futures they would take the time of an overloaded node.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -487,10 +487,11 @@ impl<'a> Pipeline<'a> {
         }
     }
 
-    /// Drops every command but the first, and gives what is left to do of that one, if it is a future.
-    pub fn into_first(self) -> Option<impl Future + use<'a>> {
-        let first = self.places.front()?.sequence;
-        (self.running.into_iter()).find(|it| it.command == Some(first))
+    /// Drops every command but these, and gives what is left to do of them. Their replies are dropped as they come.
+    pub fn into_rest_of(self, commands: &BTreeSet<Sequence>) -> impl Future + use<'a> {
+        let is_wanted = |it: &Running| it.command.is_some_and(|it| commands.contains(&it));
+        let rest = FuturesUnordered::from_iter(self.running.into_iter().filter(is_wanted));
+        rest.count()
     }
 
     fn poll_futures(&mut self, cx: &mut Context) {

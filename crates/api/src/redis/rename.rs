@@ -56,7 +56,6 @@ impl Rename {
         freshness: Freshness,
         reply: &mut Reply,
     ) -> Result<(), Failure> {
-        execution.wait_until_first().await;
         let mut keys = vec![self.from.clone(), self.to.clone()];
         keys.dedup();
         for _ in 0..MOST_TRIES {
@@ -94,7 +93,7 @@ impl Rename {
         (execution.hear_client(if self.only_if_absent { b':' } else { b'+' })).await;
         holds.renew().await?;
         (execution.environment.client).ensure_present(&holds.found[OLD].decoded)?;
-        let _writing = execution.environment.write_several_keys();
+        let _writing = execution.write_several_keys();
         write_unless_changed(Attempt::of(execution, &self.to, &fill), holds, NEW).await?;
 
         let delete = Job::of(Command::of(Step::Delete));

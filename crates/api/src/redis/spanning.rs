@@ -131,9 +131,8 @@ impl Exec {
         match &mut parts[..] {
             [only] => only.apply_alone(execution, permit).await?,
             several => {
-                execution.wait_until_first().await;
                 let room = several.iter().filter(|it| it.shows_contents()).count() * MAX_PART_BYTES;
-                *permit = MemoryPermit::reserve(execution.client(), Pool::Transactions, room).await;
+                *permit = execution.reserve_in(Pool::Transactions, room).await;
                 let is_watched = !self.watched.is_empty();
                 let mut holds = if is_watched {
                     let keys = Vec::from_iter(several.iter().map(|it| it.key.clone()));
@@ -285,7 +284,7 @@ async fn apply_all(
         client.ensure_may_write(&holds.found[part.at].decoded, &part.outcome.changes)?;
     }
     parts.sort_by_key(|it| it.round);
-    let _writing = execution.environment.write_several_keys();
+    let _writing = execution.write_several_keys();
     let mut has_begun = false;
     for round in parts.chunk_by_mut(|a, b| a.round == b.round && a.round != Round::Overflows) {
         let is_all = !has_begun && round.len() == 1;

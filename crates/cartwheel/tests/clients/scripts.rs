@@ -204,3 +204,34 @@ fn a_script_with_no_loop_or_call_is_stopped_in_time() -> Result<()> {
     assert!(used < 500, "it took {used}0 ms");
     Ok(())
 }
+
+#[test]
+fn scripts_on_one_key_share_writes_and_each_has_its_own_limits_and_fate() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let (mut redis, mut http) = (redis(&cluster)?, cluster.client(crate::NODE));
+    let mut run = |scripts: &[&str]| -> Result<Vec<String>> {
+        let eval = |it: &&str| frame(["EVAL", it, "1", "count"].map(str::as_bytes));
+        redis.send(&Vec::from_iter(scripts.iter().flat_map(eval)))?;
+        (scripts.iter().map(|_| Ok(redis.receive()?.to_string()))).collect()
+    };
+    let one = "return redis.call('incr', KEYS[1])";
+    assert_eq!(
+        run(&[one; 200])?,
+        Vec::from_iter((1..=200).map(|it| format!(":{it}")))
+    );
+    let writes = http.metric("cartwheel_writes_total", &[])?;
+    assert!(writes <= 50.0, "{writes} writes");
+
+    let many =
+        "for i = 1, 899 do redis.call('incr', KEYS[1]) end return redis.call('incr', KEYS[1])";
+    let fails = "redis.call('incr', KEYS[1]) error('no')";
+    let long = "redis.call('incr', KEYS[1]) return string.rep('x', 30000)";
+    let replies = run(&[many, many, fails, one, long, "while true do end", many, one])?;
+    assert_eq!(
+        [0, 1, 3, 6, 7].map(|at| &replies[at]),
+        [":1100", ":2000", ":2001", ":2902", ":2903"]
+    );
+    assert!(replies[2].starts_with("-ERR") && replies[4].len() == 30_000);
+    assert_has(&replies[5], "may run for at most");
+    Ok(())
+}

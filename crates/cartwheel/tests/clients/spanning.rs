@@ -371,6 +371,42 @@ fn a_move_that_watches_nothing_is_finished_if_its_client_closes_between_its_keys
     Ok(())
 }
 
+/// One at a time, the hundredth would begin after half a minute.
+#[test]
+fn the_moves_of_a_pipeline_overlap_and_a_reset_splits_none() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let (mut mover, shoppers) = (redis(&cluster)?, 0..200);
+    let fill = |it| format!("CART.ADD {{{it}}}from mug 1 W 3");
+    mover.pipeline(&Vec::from_iter(shoppers.clone().map(fill)))?;
+    cluster.slow_down(&[NODE], Duration::from_millis(50))?;
+    let mut reader = Redis::connect(cluster.node("west-1").redis_addr)?;
+    let moves = [
+        "MULTI\r\nHINCRBY {#}to mug 1\r\nHDEL {#}from mug\r\nEXEC\r\n",
+        "RENAME {#}from {#}to\r\n",
+    ];
+    let all = (shoppers.clone()).map(|it| moves[it % 2].replace('#', &it.to_string()));
+    mover.send(String::from_iter(all).as_bytes())?;
+    let began = Instant::now();
+    while reader.say("EXISTS {100}to")? != ":1" {
+        ensure!(
+            began.elapsed() < Duration::from_secs(20),
+            "they wait in line"
+        );
+    }
+    SockRef::from(mover.0.get_ref()).set_linger(Some(Duration::ZERO))?;
+    drop(mover);
+    let counts = Vec::from_iter(shoppers.map(|it| format!("EXISTS {{{it}}}from {{{it}}}to")));
+    cluster.wait_for("each mug to be in one place", |_| {
+        ensure!(
+            reader
+                .pipeline(&counts)?
+                .iter()
+                .all(|it| it.to_string() == ":1")
+        );
+        Ok(())
+    })
+}
+
 #[test]
 fn a_move_is_not_split_by_a_reset() -> Result<()> {
     let mut cluster = three_nodes()?;

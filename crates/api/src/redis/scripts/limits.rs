@@ -16,6 +16,8 @@ pub const MAX_RESULT_BYTES: usize = 2 << 20;
 pub const MAX_DEPTH: usize = 64;
 /// Of the processor, so that a busy machine stops no script.
 const MAX_TIME: Duration = Duration::from_millis(250);
+/// After this a job begins no further command, so that it keeps neither its slot nor its key for long.
+pub const JOB_TIME: Duration = Duration::from_millis(40);
 
 pub struct Budget {
     pub timer: Timer,
@@ -86,8 +88,12 @@ impl Budget {
 }
 
 impl Timer {
+    pub fn has_used(self, time: Duration) -> bool {
+        self.began.elapsed() > time && time_of_thread() - self.used_before > time
+    }
+
     pub fn check(self) -> mlua::Result<()> {
-        match self.began.elapsed() > MAX_TIME && time_of_thread() - self.used_before > MAX_TIME {
+        match self.has_used(MAX_TIME) {
             true => refuse(format!("a script may run for at most {MAX_TIME:?}")),
             false => Ok(()),
         }

@@ -1,6 +1,6 @@
 //! `EVAL`, `EVALSHA` and `SCRIPT`.
 //!
-//! A script is one step of a job on its first key, so it is worked out against a read, takes its turn, and is one write.
+//! A script is one step of a job on its first key, so it is worked out against a read, takes its turn, and is part of one write.
 //! It runs on another thread, in a [fresh interpreter](lua) that has [limits] and nothing of the outside.
 
 mod json;
@@ -16,12 +16,12 @@ use std::sync::Mutex;
 use std::thread;
 
 use bytes::Bytes;
-use cartwheel_commands::{Interpreter, Reply, ReplyTooLarge, Script, Step};
+use cartwheel_commands::{Interpreter, Reply, ReplyTooLarge, Script, ScriptError, Step, Stepper};
 use foldhash::HashMap;
 use sha1::{Digest, Sha1};
 use tokio::sync::oneshot;
 
-use self::limits::{Budget, MAX_SOURCE_BYTES};
+use self::limits::{Budget, JOB_TIME, MAX_SOURCE_BYTES, Timer};
 use self::slots::Slots;
 use super::commands::{Args, Parsed, Work, bad_argument, is, step, unknown_subcommand};
 use super::syntax;
@@ -122,13 +122,13 @@ impl Scripts {
         kept.sources.get(&hash.to_ascii_lowercase()).cloned()
     }
 
-    /// Gives `work` an interpreter on another thread. All the scripts that it runs share one budget.
+    /// Gives `work` an interpreter on another thread. The scripts of each command share one budget.
     pub(super) async fn run<T: Send + 'static>(
         &self,
         checker: &Checker,
         credential: Credential,
         holds_a_key: bool,
-        work: impl FnOnce(&Interpreter) -> T + Send + 'static,
+        work: impl FnOnce(&dyn Interpreter) -> T + Send + 'static,
     ) -> Result<T, Failure> {
         let slots = match holds_a_key {
             true => &self.slots_of_holders,
@@ -138,8 +138,10 @@ impl Scripts {
         let (done, outcome) = oneshot::channel();
         let running = roomy_thread().spawn(move || {
             let (_slot, budget) = (slot, Budget::new());
-            _ = done.send(work(&|script, stepper, reply| {
-                lua::run(script, &checker, &budget, stepper, reply)
+            _ = done.send(work(&Luau {
+                checker,
+                job: budget.timer,
+                budget: budget.into(),
             }));
         });
         running.or(Err(Failure::TurnedAway))?;
@@ -157,7 +159,7 @@ impl Scripts {
             Keyless::Run(script) => script,
             Keyless::Load(source) => {
                 let hash = sha1_hex(&source);
-                let compile = move |_: &Interpreter| lua::compile(&source);
+                let compile = move |_: &dyn Interpreter| lua::compile(&source);
                 match self.run(checker, credential, false, compile).await? {
                     Ok(_) => reply.bulk(hash),
                     Err(why) => {
@@ -171,7 +173,7 @@ impl Scripts {
         let mut answer = Reply::new(reply.protocol);
         let running = self.run(checker, credential, false, move |interpreter| {
             // It has no key to take a step on.
-            if let Err(error) = interpreter(&script, &mut |_| Err(ReplyTooLarge), &mut answer) {
+            if let Err(error) = interpreter.run(&script, &mut |_| Err(ReplyTooLarge), &mut answer) {
                 answer.bytes.clear();
                 error.write(&mut answer);
             }
@@ -183,6 +185,36 @@ impl Scripts {
 }
 
 pub(super) use self::limits::MAX_RESULT_BYTES;
+
+/// The interpreter of one job.
+struct Luau {
+    checker: Checker,
+    job: Timer,
+    /// That of the command which is being worked out.
+    budget: Mutex<Budget>,
+}
+
+impl Interpreter for Luau {
+    fn run(
+        &self,
+        script: &Script,
+        stepper: &mut Stepper,
+        reply: &mut Reply,
+    ) -> Result<(), ScriptError> {
+        lua::run(
+            script,
+            &self.checker,
+            &self.budget.lock().unwrap(),
+            stepper,
+            reply,
+        )
+    }
+
+    fn begin_command(&self) -> bool {
+        *self.budget.lock().unwrap() = Budget::new();
+        !self.job.has_used(JOB_TIME)
+    }
+}
 
 fn roomy_thread() -> thread::Builder {
     thread::Builder::new()
