@@ -19,6 +19,7 @@ mod options;
 mod own_writes;
 mod presence;
 mod redis;
+mod rendered;
 mod store;
 mod timing;
 mod tls_records;

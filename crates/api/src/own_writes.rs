@@ -397,18 +397,24 @@ impl Memory {
     }
 
     fn fold_down_to(&mut self, bytes: usize) {
-        let mut keys = Vec::from_iter(std::mem::take(&mut self.keys));
-        keys.sort_by_cached_key(|(_, own)| (own.is_degraded, own.latest));
+        let rank = |own: &Remembered| (own.is_degraded, own.latest);
+        let mut sizes = Vec::from_iter(self.keys.values().map(|own| (rank(own), own.bytes)));
+        sizes.sort_unstable();
+        let mut room = bytes;
+        while let Some((_, size)) = sizes.pop_if(|it| it.1 <= room) {
+            room -= size;
+        }
+        let last_folded = sizes.last().map(|it| it.0);
         let mut folded = [Vec::new(), Vec::new()];
-        for (key, own) in keys {
-            if self.bytes <= bytes {
-                self.keys.insert(key, own);
-                continue;
-            }
+        for (key, own) in self
+            .keys
+            .extract_if(|_, own| Some(rank(own)) <= last_folded)
+        {
             self.bytes -= own.bytes;
             let dots = own.rows().map(|row| (key.table_hash(), row.nameless()));
             folded[usize::from(own.is_degraded)].extend(dots);
         }
+        self.keys.shrink_to(2 * self.keys.len());
         let [on_quorums, degraded] = folded;
         self.notes.add(on_quorums, false);
         self.notes.add(degraded, true);

@@ -11,7 +11,8 @@ use tokio::sync::Mutex;
 use crate::check::{Checker, Wrong};
 use crate::limits::Client;
 use crate::merge::Inexact;
-use crate::redis::{Gates, Rendered, Scripts, SharedMap};
+use crate::redis::{Gates, Scripts, SharedMap};
+use crate::rendered::Rendered;
 
 const READS_LOOK: Duration = Duration::from_millis(300);
 const READS_WATCHED_FOR: Duration = Duration::from_mins(2);

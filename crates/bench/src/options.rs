@@ -95,7 +95,7 @@ pub struct Load {
     pub threads: u64,
 
     /// The most connections from a thread to a node, for reads and again for writes, or for both in a shop
-    /// [default: 1 pipelined, otherwise 512].
+    /// [default: 1 pipelined, otherwise the thread's share of 3,072 in all].
     #[arg(long, value_parser = at_least(1usize))]
     pub connections: Option<usize>,
 

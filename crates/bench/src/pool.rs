@@ -28,6 +28,10 @@ use crate::wire::shop::Shop;
 
 const GREETING_INTERVAL: Duration = Duration::from_millis(500);
 const PATROL_INTERVAL: Duration = Duration::from_millis(50);
+/// From all threads together, when each has one request at a time. As a cut begins, nothing is answered for nearly two seconds. With
+/// a connection for every request of that time, a node would turn the last away, and be taken for dead.
+const CONNECTIONS_TO_A_NODE: f64 = 3072.0;
+const FEWEST_CONNECTIONS: usize = 8;
 const READS: usize = 0;
 const WRITES: usize = 1;
 
@@ -81,7 +85,8 @@ pub struct Pool {
 }
 
 impl Pool {
-    pub fn new(load: &Load, ring: Arc<Ring>) -> io::Result<Self> {
+    /// For a thread that sends this `share` of the load.
+    pub fn new(load: &Load, ring: Arc<Ring>, share: f64) -> io::Result<Self> {
         let is_shop = load.workload == Workload::Shop;
         let redis = Redis {
             token: load.token.clone(),
@@ -100,7 +105,10 @@ impl Pool {
             tls: load.tls.clone(),
             bundle_limit: load.connections.unwrap_or(match load.driver {
                 Driver::Pipelined => 1,
-                Driver::Unpipelined | Driver::Http => 512,
+                Driver::Unpipelined | Driver::Http => {
+                    let all = CONNECTIONS_TO_A_NODE / if is_shop { 1.0 } else { 2.0 };
+                    ((all * share) as usize).max(FEWEST_CONNECTIONS)
+                }
             }),
             timeout: Duration::from_millis(load.timeout_ms),
             peers: Vec::new(),

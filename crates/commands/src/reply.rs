@@ -18,6 +18,12 @@ pub struct Reply {
     pub protocol: Protocol,
 }
 
+impl AsMut<Vec<u8>> for Reply {
+    fn as_mut(&mut self) -> &mut Vec<u8> {
+        &mut self.bytes
+    }
+}
+
 impl Reply {
     pub fn new(protocol: Protocol) -> Self {
         Self {

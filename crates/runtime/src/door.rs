@@ -4,6 +4,7 @@
 //! number. The node takes and answers many at once, under one lock.
 
 use std::collections::VecDeque;
+use std::hint::black_box;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
@@ -239,6 +240,7 @@ impl Doorkeeper {
         if self.outcomes.is_empty() {
             return;
         }
+        fetch_rows(&self.outcomes);
         let (now, mut wakers, mut lobby) = (clock::now(), Vec::new(), self.door.lobby());
         for (ticket, reply) in &mut self.outcomes {
             let place = lobby.places.get_mut(place_of(*ticket));
@@ -260,6 +262,21 @@ impl Doorkeeper {
         drop(lobby);
         self.outcomes.clear();
         wakers.into_iter().for_each(Waker::wake);
+    }
+}
+
+/// Brings the rows of a turn's reads into the processor's cache. Most have lain unused for long, and rendering one would wait for each
+/// of its parts in turn. These loads do not depend on each other, so they overlap.
+fn fetch_rows(outcomes: &[(Ticket, Option<Reply>)]) {
+    for some in outcomes.chunks(32) {
+        let rows = some.iter().filter_map(|it| match &it.1 {
+            Some(Reply::Found(found)) => Some(&*found.decoded),
+            _ => None,
+        });
+        rows.clone().for_each(|it| _ = black_box(it.run_count()));
+        rows.clone()
+            .for_each(|it| _ = black_box((it.spans().next(), it.last_field())));
+        rows.for_each(|it| _ = black_box(it.last_field().and_then(<[u8]>::first).copied()));
     }
 }
 

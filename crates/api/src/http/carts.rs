@@ -31,6 +31,7 @@ use crate::check::{self, Checker, Wrong};
 use crate::fields;
 use crate::lifetime::now_of;
 use crate::listener::Shared;
+use crate::rendered::Form;
 use crate::store::Store;
 
 pub const PREFIX: &str = "/v1/carts/";
@@ -119,6 +120,23 @@ impl<'a> Cart<'a> {
             context: store.context(key, found),
             ..Self::without_context(found)
         }
+    }
+
+    /// Appends it as JSON. A busy cart is rendered once for each change.
+    pub(super) fn write(store: &Store, key: &Key, found: &'a Found, output: &mut Vec<u8>) {
+        let form = Form::Json {
+            signer: store.checker.keys.generation(),
+            next_end: found.moment.next_end,
+            expires_at: Deadline::of(&found.decoded)
+                .and_then(|it| now_of(found).expiry_of(Some(it))),
+            unheard: found.unheard,
+        };
+        store
+            .rendered
+            .write((key, found, form), output, |output: &mut Vec<u8>| {
+                serde_json::to_writer(output, &Self::new(store, key, found))
+                    .expect("it is plain data")
+            });
     }
 
     /// For the last lines of a cart that has expired. Its deadline may no longer show, beside one that came too late.

@@ -17,8 +17,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
 use super::carts::Cart;
+use super::deadline::write_and_renew;
 use super::plain::{NotPlain, Plain};
-use super::{Problem, READY_PATH, Ready, Receipt, problem};
+use super::{Problem, READY_PATH, Ready, Receipt, Reservation, problem};
 use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, WaitingOn, read_within_budget};
 use crate::listener::{Shared, Stop, Stream};
 use crate::{store, timing};
@@ -27,6 +28,9 @@ const BUFFER_BYTES: usize = 1 << 10;
 const KEPT_BUFFER_BYTES: usize = 2 << 10;
 /// Many clients send a request's head and body apart. One that takes longer than this is slow.
 const PATIENCE: Duration = Duration::from_millis(200);
+
+/// With the lifetime that a write asks for.
+type Checked = (Request, Option<Duration>);
 
 /// Gives what it has read of the first request that is not plain, or nothing if the connection is over.
 pub async fn serve_connection(
@@ -63,7 +67,7 @@ pub async fn serve_connection(
         input.drain(..length);
 
         client.timer.set(WaitingOn::Node);
-        let command = request.as_ref().map(|it| match it {
+        let command = request.as_ref().map(|(it, _)| match it {
             Request::Write(_) => client.begin(timing::WRITE_CART, Some(Kind::Write), it.key()),
             _ => client.begin(timing::READ_CART, Some(Kind::Read), it.key()),
         });
@@ -105,7 +109,7 @@ fn check(
     shared: &Shared,
     client: &Client,
     input: &[u8],
-) -> Result<(Option<Request>, usize), NotPlain> {
+) -> Result<(Option<Checked>, usize), NotPlain> {
     let plain = Plain::parse(input)?;
     let proof = plain.caller.proof();
     let role = shared.credentials.role_of(proof);
@@ -126,10 +130,10 @@ fn check(
 async fn answer(
     shared: &Shared,
     client: &Arc<Client>,
-    request: Option<Request>,
+    request: Option<Checked>,
     output: &mut Vec<u8>,
 ) -> (StatusCode, Option<MemoryPermit>) {
-    let Some(request) = request else {
+    let Some((request, lifetime)) = request else {
         let ready = Ready::of(shared);
         match &ready {
             Ok(ready) => put_json(ready, output),
@@ -141,22 +145,26 @@ async fn answer(
         );
     };
     let store = &shared.store;
-    let key = request
-        .key()
-        .expect("a plain request reads or writes one cart")
-        .clone();
     let mut permit = None;
     let written = match request {
         Request::Read(read) => {
+            let key = read.key.clone();
             let outcome;
             (outcome, permit) = read_within_budget(&store.handle, client, *read, None).await;
-            store::found(outcome)
-                .map(|found| put_json(&Cart::new(store, &key, &found), output))
+            store::boxed_found(outcome)
+                .map(|found| Cart::write(store, &key, &found, output))
                 .map_err(Problem::from)
         }
-        Request::Write(write) => Receipt::of(store, client, *write)
-            .await
-            .map(|(receipt, _)| put_json(&receipt, output)),
+        Request::Write(write) => {
+            let receipt = match lifetime {
+                None => Receipt::of(store, client, *write).await.map(|it| it.0),
+                Some(lifetime) => {
+                    let reservation = Reservation::new(client);
+                    Box::pin(write_and_renew(store, &reservation, *write, lifetime)).await
+                }
+            };
+            receipt.map(|it| put_json(&it, output))
+        }
         _ => unreachable!("a plain request reads or writes one cart"),
     };
     let Err(problem) = written else {

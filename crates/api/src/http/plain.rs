@@ -3,6 +3,8 @@
 //!
 //! This refuses nothing. Whatever it is not sure of, hyper and the router will judge.
 
+use std::time::Duration;
+
 use axum::http::Method;
 use cartwheel_protocol::Request;
 use cartwheel_ring::Space;
@@ -120,21 +122,17 @@ impl<'a> Plain<'a> {
         ))
     }
 
-    /// For a cart. `None` if anything is wrong with it.
-    pub fn request(&self, checker: &Checker) -> Option<Request> {
+    /// For a cart, with the lifetime that a write asks for. `None` if anything is wrong with it.
+    pub fn request(&self, checker: &Checker) -> Option<(Request, Option<Duration>)> {
         let (key, query) = (
             key_in(Space::Cart, self.caller.path).ok()?,
             Query::parse(checker, self.query).ok()?,
         );
         match self.caller.method {
-            Method::GET => query
-                .read(checker, key)
-                .ok()
-                .map(|it| Request::Read(it.into())),
+            Method::GET => Some((Request::Read(query.read(checker, key).ok()?.into()), None)),
             _ => decode_write(checker, key, self.body, query.w, self.idempotency_key)
                 .ok()
-                .filter(|(_, lifetime)| lifetime.is_none())
-                .map(|(write, _)| Request::Write(write.into())),
+                .map(|(write, lifetime)| (Request::Write(write.into()), lifetime)),
         }
     }
 }

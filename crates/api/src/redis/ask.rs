@@ -7,8 +7,8 @@ use cartwheel_ring::{Key, Space};
 use cartwheel_runtime::{Stopped, clock};
 
 use super::freshness::{self, Freshness};
-use super::rendered::Form;
 use crate::check::encode_page;
+use crate::rendered::Form;
 use crate::store::{self, Failure, Store};
 
 pub struct Ask {

@@ -41,7 +41,6 @@ mod pipeline;
 mod proxies;
 mod redirects;
 mod rename;
-mod rendered;
 mod replies;
 mod request_memory;
 mod scan;
@@ -68,7 +67,6 @@ pub use lookout::keep_lookout;
 pub use pauses::{Backlog, PauseWatch};
 pub use proxies::Proxies;
 pub use redirects::{News, Redirects};
-pub use rendered::Rendered;
 pub use scripts::Scripts;
 pub use shared_map::SharedMap;
 

@@ -1,9 +1,10 @@
 //! `/v1/carts/KEY` over HTTP/1.1.
 
-use std::collections::BTreeMap;
+use std::fmt;
 
-use serde::Deserialize;
-use serde_json::json;
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+use smallvec::SmallVec;
 
 use super::Undecoded::{self, Garbled, Incomplete};
 use super::Wire;
@@ -29,10 +30,34 @@ impl Http {
 #[derive(Deserialize)]
 struct Body<'a> {
     #[serde(borrow)]
-    items: Option<BTreeMap<&'a str, u64>>,
+    items: Option<Items<'a>>,
     context: Option<&'a str>,
     token: Option<&'a str>,
     degraded: bool,
+}
+
+#[derive(Default)]
+struct Items<'a>(SmallVec<[(&'a str, u64); 8]>);
+
+impl<'de: 'a, 'a> Deserialize<'de> for Items<'a> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self::default())
+    }
+}
+
+impl<'de: 'a, 'a> Visitor<'de> for Items<'a> {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a cart's items")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some(line) = map.next_entry()? {
+            self.0.push(line);
+        }
+        Ok(self)
+    }
 }
 
 impl Wire for Http {
@@ -55,30 +80,32 @@ impl Wire for Http {
                 changes,
                 idempotency_key,
             } => {
-                let name = |item| cart.name(item).escape_ascii().to_string();
-                let changes = changes.iter().map(|change| match *change {
-                    Change::Add(item, n) => json!({"op": "add", "item": name(item), "quantity": n}),
-                    Change::Set(item, n) => json!({"op": "set", "item": name(item), "quantity": n}),
-                    Change::Remove(item) => json!({"op": "remove", "item": name(item)}),
-                    Change::Clear => json!({"op": "clear"}),
-                });
-                let mut body = json!({"changes": changes.collect::<Vec<_>>()});
-                if let Some(context) = context {
-                    body["context"] = String::from_utf8_lossy(context).into();
-                }
-                let body = body.to_string();
+                let body = body_of(cart, context.as_deref(), changes);
+                let mut digits = itoa::Buffer::new();
                 append(
                     out,
                     &[b"POST /v1/carts/", &cart.key(), self.head.as_bytes()],
                 );
                 if let Some(key) = idempotency_key {
-                    append(out, &[format!("Idempotency-Key: {key}\r\n").as_bytes()]);
+                    append(
+                        out,
+                        &[
+                            b"Idempotency-Key: ",
+                            digits.format(*key).as_bytes(),
+                            b"\r\n",
+                        ],
+                    );
                 }
-                let headers = format!(
-                    "Content-Type: application/json\r\nContent-Length: {}\r\n\r\n",
-                    body.len()
+                let length = digits.format(body.len()).as_bytes();
+                append(
+                    out,
+                    &[
+                        b"Content-Type: application/json\r\nContent-Length: ",
+                        length,
+                        b"\r\n\r\n",
+                        &body,
+                    ],
                 );
-                append(out, &[headers.as_bytes(), body.as_bytes()]);
             }
         }
     }
@@ -106,7 +133,7 @@ impl Wire for Http {
                 ..
             }) => answer.refill(Kind::Saved, degraded, token.as_bytes()),
             Ok(Body {
-                items: Some(items),
+                items: Some(Items(items)),
                 context: Some(context),
                 degraded,
                 ..
@@ -122,6 +149,38 @@ impl Wire for Http {
         }
         Ok(head + length)
     }
+}
+
+/// Names and contexts have nothing to escape.
+fn body_of(cart: CartId, context: Option<&[u8]>, changes: &[Change]) -> Vec<u8> {
+    let mut body = Vec::with_capacity(128 + context.map_or(0, <[u8]>::len));
+    body.extend_from_slice(br#"{"changes":["#);
+    for (place, change) in changes.iter().enumerate() {
+        let (op, item, quantity) = match *change {
+            Change::Add(item, n) => ("add", Some(item), Some(n)),
+            Change::Set(item, n) => ("set", Some(item), Some(n)),
+            Change::Remove(item) => ("remove", Some(item), None),
+            Change::Clear => ("clear", None, None),
+        };
+        body.extend((place > 0).then_some(b','));
+        append(&mut body, &[br#"{"op":""#, op.as_bytes(), b"\""]);
+        if let Some(item) = item {
+            append(&mut body, &[br#","item":""#, &cart.name(item), b"\""]);
+        }
+        if let Some(n) = quantity {
+            append(
+                &mut body,
+                &[br#","quantity":"#, itoa::Buffer::new().format(n).as_bytes()],
+            );
+        }
+        body.push(b'}');
+    }
+    body.push(b']');
+    if let Some(context) = context {
+        append(&mut body, &[br#","context":""#, context, b"\""]);
+    }
+    body.push(b'}');
+    body
 }
 
 fn append(out: &mut Vec<u8>, parts: &[&[u8]]) {

@@ -29,16 +29,17 @@ impl Caveats {
 
     /// Whether a field shows in `part` what it did. `None` if it has no caveat.
     pub fn agree_with(&self, part: &Row, field: &[u8]) -> Option<bool> {
-        let name = (!self.0.is_empty()).then(|| hash(field))?;
+        let name = (!self.0.is_empty()).then(|| name(field))?;
         self.0.binary_search_by_key(&name, |it| it[0]).ok()?;
-        Some(self.0.binary_search(&[name, shown(part, field)]).is_ok())
+        let value = part.line(field).as_ref().map(Line::value);
+        Some(self.0.binary_search(&[name, shown(value)]).is_ok())
     }
 
     /// As they are after the client's own write. A field that it has replaced needs none, and one that it has added to shows more.
     pub fn updated(&self, news: &Row) -> Self {
         let mut all = self.0.clone();
         for label in news.labels.iter().filter(|_| !self.0.is_empty()) {
-            let name = hash(label.field);
+            let name = name(label.field);
             if label.kind == Kind::Superseded {
                 all.retain(|it| it[0] != name);
             } else if label.kind == Kind::Units && news.assignments(label.field).next().is_none() {
@@ -71,7 +72,19 @@ impl Context {
         let omitted = omitted.iter().flat_map(|it| it.labels.iter());
         let lowered = omitted.filter(|it| it.kind.takes()).map(|it| it.field);
         let fields = fields.map(|it| it.0).chain(lowered);
-        let mut caveats = Vec::from_iter(fields.map(|it| [hash(it), shown(cart, it)]));
+        let mut fields = Vec::from_iter(fields);
+        if fields.is_empty() {
+            return self;
+        }
+        fields.sort_unstable();
+        // One pass over the cart, since a busy one has many.
+        let mut values = cart.values().peekable();
+        let mut caveat = |field| {
+            while values.next_if(|it| it.0 < field).is_some() {}
+            let value = values.peek().filter(|it| it.0 == field);
+            [name(field), shown(value.map(|it| it.1))]
+        };
+        let mut caveats = Vec::from_iter(fields.into_iter().map(&mut caveat));
         caveats.sort_unstable();
         caveats.dedup();
         self.caveats = Caveats(caveats);
@@ -92,14 +105,18 @@ fn is_plain<'a>(mut labels: impl Iterator<Item = Label<'a>> + Clone) -> bool {
     })
 }
 
-fn hash(bytes: &[u8]) -> Hash {
-    *(blake3::hash(bytes).as_bytes().first_chunk()).expect("a hash is longer")
+/// FNV-1a. Two lines of a cart whose names collide only share their caveats, and no table is keyed by it.
+fn name(field: &[u8]) -> Hash {
+    let step = |hash: u32, byte: &u8| (hash ^ u32::from(*byte)).wrapping_mul(0x0100_0193);
+    field.iter().fold(0x811c_9dc5, step).to_be_bytes()
 }
 
-fn shown(row: &Row, field: &[u8]) -> Hash {
-    match row.line(field).as_ref().map(Line::value) {
+fn shown(value: Option<Value>) -> Hash {
+    match value {
         None => i32::MIN.to_be_bytes(),
         Some(Value::Number(number)) => (number as u32).to_be_bytes(),
-        Some(Value::Bytes(text)) => hash(text),
+        Some(Value::Bytes(text)) => {
+            *(blake3::hash(text).as_bytes().first_chunk()).expect("a hash is longer")
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
 use cartwheel_causal::{Row, Timestamp};
-use cartwheel_commands::{Protocol, Reply};
+use cartwheel_commands::Protocol;
 use cartwheel_protocol::Found;
 use cartwheel_ring::Key;
 
@@ -24,6 +24,12 @@ pub enum Form {
     Contents {
         signer: u64,
         next_end: Option<Timestamp>,
+    },
+    Json {
+        signer: u64,
+        next_end: Option<Timestamp>,
+        expires_at: Option<i64>,
+        unheard: usize,
     },
 }
 
@@ -46,11 +52,11 @@ impl Default for Rendered {
 
 impl Rendered {
     /// Writes what `render` would.
-    pub fn write(
+    pub fn write<Out: AsMut<Vec<u8>>>(
         &self,
         (key, found, form): (&Key, &Found, Form),
-        reply: &mut Reply,
-        render: impl FnOnce(&mut Reply),
+        reply: &mut Out,
+        render: impl FnOnce(&mut Out),
     ) {
         if found.spent.is_some() || found.decoded.run_count() < LEAST_RUNS {
             return render(reply);
@@ -63,15 +69,15 @@ impl Rendered {
                 && it.key == *key
         };
         if let Some(entry) = place.as_ref().filter(is_its) {
-            return reply.bytes.extend_from_slice(&entry.bytes);
+            return reply.as_mut().extend_from_slice(&entry.bytes);
         }
-        let start = reply.bytes.len();
+        let start = reply.as_mut().len();
         render(reply);
-        let made = &reply.bytes[start..];
+        let made = &reply.as_mut()[start..];
         if made.len() + found.records.len() <= MOST_BYTES {
             let mut bytes = place.take().map(|it| it.bytes).unwrap_or_default();
             bytes.clear();
-            bytes.reserve_exact(made.len());
+            bytes.reserve_exact(made.len().next_power_of_two());
             bytes.extend_from_slice(made);
             let (row, key) = (Arc::downgrade(&found.decoded), key.clone());
             *place = Some(Entry {
@@ -89,6 +95,7 @@ impl Rendered {
 #[cfg(test)]
 mod tests {
     use cartwheel_causal::{Lane, Span};
+    use cartwheel_commands::Reply;
     use cartwheel_ring::Space;
 
     use super::*;
