@@ -298,6 +298,8 @@ pub(crate) mod health {
 
     /// A reply that took this much longer than the link explains has been in a queue.
     pub const LAG: Duration = millis(25);
+    /// That is forgotten after this, and four times as long as the reply took.
+    pub const LAG_MEMORY: Duration = millis(5000);
 
     /// The pause between pings to a troubled peer grows from the first of these to the second.
     pub const SHORTEST_PING_PAUSE: Duration = millis(20);

@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 use crate::handshake::{Agreement, Upkeep};
 use crate::keys::{ConnectionId, Slot};
 use crate::parcel::Traffic;
-use crate::stream::{Connection, Records, Surroundings, Terms};
+use crate::stream::{Connection, Lifetime, Records, Surroundings, Terms};
 
 #[derive(Default)]
 pub(crate) struct Connections {
@@ -63,15 +63,15 @@ impl Connections {
         let number = self.next_numbers[slot as usize];
         let id = ConnectionId::new(slot, number)?;
         self.next_numbers[slot as usize] += 1;
-        let is_kept = match agreement.upkeep {
-            Upkeep::Rigid => true,
-            Upkeep::Ready => slot == Slot::ForegroundFromInitiator,
-            Upkeep::OnDemand => false,
+        let lifetime = match (agreement.upkeep, slot) {
+            (Upkeep::Rigid, _) | (Upkeep::Ready, Slot::ForegroundFromInitiator) => Lifetime::KEPT,
+            _ if slot.is_background() => Lifetime::LONG,
+            _ => Lifetime::BRIEF,
         };
         let terms = Terms {
             patience,
             is_narrow,
-            is_kept,
+            lifetime,
         };
         let records = Records::new(agreement.id, agreement.keys.clone(), id);
         let dialled = (slot.is_initiators() == agreement.is_initiator).then_some(addr);
@@ -122,8 +122,9 @@ impl Connections {
         self.open = Default::default();
     }
 
-    /// Whether some slot has used all its numbers.
+    /// Whether some slot has used all its numbers, and its last connection has ended.
     pub fn are_spent(&self) -> bool {
-        self.next_numbers.contains(&ConnectionId::NUMBERS)
+        let mut slots = self.next_numbers.iter().zip(&self.open);
+        slots.any(|(next, open)| *next == ConnectionId::NUMBERS && open.is_none())
     }
 }

@@ -49,12 +49,6 @@ const LARGEST_SMALL_FRAME_BYTES: usize = 128 << 10;
 const PIECE_BYTES: usize = 32 << 10;
 /// A large frame whose connection yields no byte for this long gives its memory back. One that is only slow does not.
 const LONGEST_STALL: Duration = Duration::from_secs(60);
-/// An idle connection carries an empty record this often, so that a firewall does not forget it.
-const LONGEST_QUIET: Duration = Duration::from_secs(20);
-/// An end has a use for a connection until this long after its last frame, in either direction.
-const IN_USE_FOR: Duration = Duration::from_secs(60);
-/// It then closes the connection, once the peer has sent nothing for this long.
-const CLOSE_AFTER: Duration = Duration::from_secs(25);
 /// The kernel takes no more than this ahead of what it can send, so that the classes' turns mean something.
 const UNSENT_BYTES: u32 = 64 << 10;
 /// With the headers of IPv6 and TCP, this fits the 576 bytes that a path must carry for a handshake.
@@ -149,8 +143,34 @@ pub(crate) struct Terms {
     pub patience: Duration,
     /// Whether to send only small packets.
     pub is_narrow: bool,
-    /// Whether it stays open while it carries nothing.
-    pub is_kept: bool,
+    pub lifetime: Lifetime,
+}
+
+/// How long a connection stays open while it carries nothing.
+#[derive(Clone, Copy)]
+pub(crate) struct Lifetime {
+    /// An end has a use for it until this long after its last frame, in either direction.
+    in_use_for: Duration,
+    /// Meanwhile it sends an empty record this often, so that neither the peer nor a firewall forgets the connection.
+    longest_quiet: Duration,
+    /// It then closes the connection, once the peer has sent nothing for this long.
+    close_after: Duration,
+}
+
+impl Lifetime {
+    pub const KEPT: Self = Self::in_seconds(u64::MAX, 20, 25);
+    /// For the few peers that share data, whose link may be thin.
+    pub const LONG: Self = Self::in_seconds(60, 20, 25);
+    /// Any member may send a long message once. That is to cost no keepalive.
+    pub const BRIEF: Self = Self::in_seconds(4, 5, 8);
+
+    const fn in_seconds(in_use_for: u64, longest_quiet: u64, close_after: u64) -> Self {
+        Self {
+            in_use_for: Duration::from_secs(in_use_for),
+            longest_quiet: Duration::from_secs(longest_quiet),
+            close_after: Duration::from_secs(close_after),
+        }
+    }
 }
 
 struct Activity {
@@ -297,20 +317,19 @@ impl Outbox {
     fn is_in_use(&self) -> bool {
         let has_frames = self.queues().by_class.iter().any(|it| it.bytes > 0);
         let activity = self.activity();
-        self.terms.is_kept
-            || has_frames
+        has_frames
             || activity.is_reading
-            || activity.last_frame.elapsed() < IN_USE_FOR
+            || activity.last_frame.elapsed() < self.terms.lifetime.in_use_for
     }
 
     /// Waits for something to write. Says whether that is an empty record, and fails if neither end has a use for the connection.
     async fn rest(&self) -> io::Result<bool> {
-        let mut until = Instant::now() + LONGEST_QUIET;
+        let mut until = Instant::now() + self.terms.lifetime.longest_quiet;
         while timeout_at(until, self.is_filled.notified()).await.is_err() {
             if self.is_in_use() {
                 return Ok(true);
             }
-            until = self.activity().last_heard + CLOSE_AFTER;
+            until = self.activity().last_heard + self.terms.lifetime.close_after;
             if until <= Instant::now() {
                 return Err(io::Error::other("it is unused"));
             }
@@ -648,17 +667,17 @@ mod tests {
     }
 
     /// How many keepalives it sends, of ten at most, and after how many seconds it ends. The peer sends its own for so long.
-    async fn idle(is_kept: bool, peers_seconds: u64) -> (usize, u64) {
+    async fn idle(lifetime: Lifetime, peers_seconds: u64) -> (usize, u64) {
         let (patience, is_narrow) = (Duration::ZERO, false);
         let outbox = Arc::new(Outbox::new(Terms {
             patience,
             is_narrow,
-            is_kept,
+            lifetime,
         }));
         let (began, heard, mut keepalives) = (Instant::now(), outbox.clone(), 0);
         tokio::spawn(async move {
-            for _ in 0..peers_seconds / LONGEST_QUIET.as_secs() {
-                sleep(LONGEST_QUIET).await;
+            for _ in 0..peers_seconds / lifetime.longest_quiet.as_secs() {
+                sleep(lifetime.longest_quiet).await;
                 heard.activity().note_record(true);
             }
         });
@@ -670,9 +689,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_connection_ends_once_neither_end_has_a_use_for_it() {
-        assert_eq!(idle(false, 40).await, (2, 65));
-        assert_eq!(idle(false, 600).await, (2, 625));
-        assert_eq!(idle(true, 0).await, (10, 200));
+        assert_eq!(idle(Lifetime::LONG, 40).await, (2, 65));
+        assert_eq!(idle(Lifetime::LONG, 600).await, (2, 625));
+        assert_eq!(idle(Lifetime::BRIEF, 0).await, (0, 8));
+        assert_eq!(idle(Lifetime::KEPT, 0).await, (10, 200));
     }
 
     #[tokio::test(start_paused = true)]

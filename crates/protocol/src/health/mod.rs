@@ -328,6 +328,22 @@ mod tests {
     }
 
     #[test]
+    fn members_that_all_lagged_at_once_are_not_all_pinged_again() {
+        let (mut detector, start) = (FailureDetector::new(NodeId(0), 1), Time::default());
+        for number in 1..600 {
+            detector.asked(NodeId(number), 0, start);
+            detector.received(NodeId(number), 0, true, start);
+            detector.timed(NodeId(number), millis(number.min(2) * 100 - 99), start);
+        }
+        detector.beat(start);
+        assert_eq!(detector.health(NodeId(9), || 0, start), Health::Slow);
+        let later = start + millis(6000);
+        detector.beat(later);
+        assert_eq!(detector.health(NodeId(9), || 0, later), Health::Healthy);
+        assert_eq!(detector.due_pings(later + millis(600_000)).count(), 0);
+    }
+
+    #[test]
     fn a_silent_data_center_is_one_fact_and_its_first_message_ends_it() {
         let (mut detector, start) = (FailureDetector::new(NodeId(0), 2), Time::default());
         let members: Vec<_> = (0..200)

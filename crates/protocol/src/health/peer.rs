@@ -7,8 +7,8 @@ use cartwheel_channel::RELAPSE_WITHIN;
 use super::round_trips::Estimate;
 use crate::Time;
 use crate::timing::health::{
-    GIVE_UP_SILENCE, GIVE_UP_UNANSWERED, LAG, LONG_SILENCE, SHORT_SILENCE, SHORTEST_PING_PAUSE,
-    UNREACHABLE_SILENCE,
+    GIVE_UP_SILENCE, GIVE_UP_UNANSWERED, LAG, LAG_MEMORY, LONG_SILENCE, SHORT_SILENCE,
+    SHORTEST_PING_PAUSE, UNREACHABLE_SILENCE,
 };
 
 /// This many unanswered requests are evidence enough after a short silence; fewer need a long one.
@@ -27,6 +27,8 @@ pub(super) struct Peer {
     pub last_round_trip: Duration,
     /// Its last reply took longer than the link explains, so it had waited in a queue.
     pub is_lagging: bool,
+    /// When it last replied.
+    last_reply: Time,
     /// Since when it has been silent or lagging at every beat.
     troubled_since: Option<Time>,
     pub pinged: Time,
@@ -67,6 +69,7 @@ impl Peer {
             last_round_trip: Duration::ZERO,
             last_took: None,
             is_lagging: false,
+            last_reply: Time::default(),
             troubled_since: None,
             pinged: Time::default(),
             last_down: None,
@@ -80,7 +83,7 @@ impl Peer {
 
     pub fn replied(&mut self, now: Time) {
         self.is_lagging |= self.silent_for(now) > LONG_SILENCE;
-        self.silence = None;
+        (self.silence, self.last_reply) = (None, now);
     }
 
     /// A message that is no reply shows that the peer is alive, though not that it can be reached.
@@ -158,6 +161,10 @@ impl Peer {
     }
 
     pub fn beat(&mut self, now: Time) {
+        // An overload makes every member lag, and to ping them all again would take minutes in a large cluster.
+        let memory = LAG_MEMORY + 4 * self.last_took.unwrap_or_default();
+        self.is_lagging &=
+            self.silence.is_some() || now - self.last_reply.max(self.last_timed) < memory;
         let is_troubled = self.is_lagging || self.silent_for(now) > SHORT_SILENCE;
         self.troubled_since = is_troubled.then(|| self.troubled_since.unwrap_or(now));
     }

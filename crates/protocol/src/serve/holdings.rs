@@ -33,8 +33,9 @@ use crate::{Level, Map, Time, pieces};
 const MAX_EPISODES: usize = 64;
 /// So many versions may be on their way to one member. The next waits for an acknowledgement.
 const MAX_UNDER_WAY: usize = 8;
-/// In a large cluster, news that nothing waits for goes to one member in this time.
+/// In a large cluster, news that nothing waits for goes to a few members in this time, and to all within so many rounds.
 const TRICKLE: Duration = millis(500);
+const TRICKLE_ROUNDS: usize = 40;
 /// Pressing news goes to so many at each beat. A new scope is such, since all who lack it are followers.
 const TOLD_PER_BEAT: usize = 4;
 /// The pause after a review of the episodes, for each of their partitions.
@@ -72,6 +73,7 @@ pub(crate) struct Holdings {
     /// They lack a new scope, or the news that the disk is full or has room again.
     is_pressing: bool,
     next_trickle: Time,
+    told_per_trickle: usize,
     reviewed: Time,
 }
 
@@ -310,7 +312,7 @@ impl Holdings {
             self.tell_outdated(turn, TOLD_PER_BEAT);
         } else if turn.now >= self.next_trickle {
             self.next_trickle = turn.now + TRICKLE;
-            self.tell_outdated(turn, 1);
+            self.tell_outdated(turn, self.told_per_trickle);
         }
         let held: usize = self.episodes.iter().map(|it| it.partitions.len()).sum();
         if held == 0 {
@@ -439,6 +441,7 @@ impl Holdings {
             self.outdated
                 .sort_unstable_by_key(|it| it.0.wrapping_sub(turn.me.0));
             self.outdated.dedup();
+            self.told_per_trickle = self.outdated.len().div_ceil(TRICKLE_ROUNDS);
             if !peers.is_large() {
                 self.tell_outdated(turn, HANDFUL);
             }

@@ -142,6 +142,43 @@ fn a_holder_tells_only_its_followers_and_a_new_reader_still_finds_the_write() {
 }
 
 #[test]
+fn a_holder_tells_a_crowd_within_half_a_minute_that_it_has_let_go() {
+    let shape = Shape {
+        nodes_per_dc: 30,
+        partitions: 256,
+        reads: Reads::Quorum,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    cluster.run_for(seconds(10));
+    let mut scene = scene_in(cluster, cart("k"));
+    for reader in scene.cluster.hosts() {
+        scene.reader = reader;
+        scene.read(2);
+    }
+    let (cluster, owner) = (&mut scene.cluster, scene.usual[0]);
+    let side = Vec::from_iter(
+        cluster
+            .hosts()
+            .filter(|it| cluster.dc(*it) == cluster.dc(owner)),
+    );
+    let marked = |cluster: &Cluster| {
+        let nodes = cluster.hosts().filter_map(|host| cluster.node(host));
+        nodes
+            .filter(|it| it.status().partitions_with_holders > 0)
+            .count()
+    };
+    cluster.isolate(&side);
+    let write = cluster.save(owner, &scene.key, add("mug", 1));
+    assert_eq!(cluster.says(write), "saved (degraded)");
+    cluster.mend_all();
+    cluster.run_for(seconds(2));
+    assert!(marked(cluster) > 60);
+    cluster.run_for(seconds(28));
+    assert_eq!(marked(cluster), 0);
+}
+
+#[test]
 fn a_member_is_told_for_as_long_as_it_reads_the_partition() {
     for (idle, is_told) in [(240, true), (620, false)] {
         let mut scene = scene();
