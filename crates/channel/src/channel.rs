@@ -31,7 +31,8 @@ const MAX_PEERS: usize = 1 << 17;
 pub struct Channel {
     peers: Map<NodeId, Box<Peer>>,
     last_serial: u64,
-    state: Vec<Vec<u8>>,
+    /// The items of each part, with the version that first had it.
+    state: Vec<(Vec<Vec<u8>>, u64)>,
     state_version: u64,
     queue: Queue,
     events: VecDeque<(NodeId, Event)>,
@@ -96,10 +97,17 @@ pub struct Reverted;
 impl Channel {
     /// Sets the items that begin every session. Each peer also gets them before anything that is sent from now on. So a
     /// peer reads every item of the quick track under the state in which it was sent.
-    pub fn set_state(&mut self, items: Vec<Vec<u8>>) {
-        if items != self.state {
-            self.state = items;
+    ///
+    /// They come in parts. A peer is not sent a part again, in one session, while every state since has had it.
+    pub fn set_state(&mut self, parts: Vec<Vec<Vec<u8>>>) {
+        if self.state.iter().map(|(items, _)| items).ne(&parts) {
             self.state_version += 1;
+            let earlier = std::mem::take(&mut self.state);
+            for part in parts {
+                let same = earlier.iter().find(|(items, _)| *items == part);
+                let since = same.map_or(self.state_version, |(_, since)| *since);
+                self.state.push((part, since));
+            }
         }
     }
 
@@ -170,8 +178,10 @@ impl Channel {
         let (state, version) = (std::mem::take(&mut self.state), self.state_version);
         let position = self.change(to, |peer, _| {
             let quick = &mut peer.tracks[Track::Quick as usize];
-            if std::mem::replace(&mut peer.state_sent, version) != version {
-                state.iter().for_each(|it| quick.push(it, 0, false));
+            let sent = std::mem::replace(&mut peer.state_sent, version);
+            if sent != version {
+                let news = state.iter().filter(|(_, since)| *since > sent);
+                (news.flat_map(|(items, _)| items)).for_each(|it| quick.push(it, 0, false));
             }
             let after = if track == Track::Quick {
                 0

@@ -11,6 +11,7 @@ use crate::message::RepairMessage;
 use crate::pieces::Piece;
 use crate::repair::RepairItem;
 use crate::serve;
+use crate::steps::Steps;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Item {
@@ -25,8 +26,9 @@ pub(crate) enum Item {
     Lease(LeaseMessage),
     /// "The short write that I have sent you has gone to these." Since level 13.
     Company(serve::Company),
-    /// That of a holder whose disk has failed. Since level 13.
-    StateWithoutDisk(serve::State, serve::Company),
+    /// The parts of a state, since level 13.
+    Partitions(serve::Label, Steps),
+    Outline(serve::Outline),
 }
 
 impl Item {

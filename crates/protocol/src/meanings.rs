@@ -206,9 +206,11 @@ fn packet_means(packet: &Packet, meaning: Meaning) -> bool {
             &[Meaning::AnswersPull, Meaning::CarriesRows]
         }
         Item::State(state) if !state.holdings.is_empty() => &[Meaning::AnnouncesHolder],
-        Item::StateWithoutDisk(..) => &[Meaning::AnnouncesHolder],
+        Item::Outline(outline) if outline.has_holdings() => &[Meaning::AnnouncesHolder],
         Item::Repair(_)
         | Item::State(_)
+        | Item::Partitions(..)
+        | Item::Outline(_)
         | Item::Company(_)
         | Item::Serve(_)
         | Item::Sync(_)

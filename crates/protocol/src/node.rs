@@ -54,6 +54,7 @@ pub struct Node {
     /// What is left of the last frame that was taken from the channel.
     work: VecDeque<Work>,
     unfinished: Unfinished,
+    peers_lists: crate::serve::PeersLists,
     gossip: Gossip,
     background: Background,
     repair: Repair,
@@ -87,6 +88,7 @@ impl Node {
             backfills: Backfills::default(),
             work: VecDeque::new(),
             unfinished: Unfinished::default(),
+            peers_lists: Default::default(),
             gossip: Gossip::new(&local),
             background: Background::default(),
             repair: Repair::default(),

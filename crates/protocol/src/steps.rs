@@ -1,12 +1,14 @@
 //! A sorted list of partitions, as it is sent.
 
+use std::sync::Arc;
+
 use cartwheel_ring::Partition;
 use serde::{Deserialize, Serialize};
 
 /// Each partition as its distance from the last. No distance but the first is zero, so a later zero
 /// stands for a row of ones, and the number after it says how many.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Steps(Vec<u16>);
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Steps(Arc<[u16]>);
 
 impl Steps {
     pub fn to(partitions: &[Partition]) -> Self {
@@ -21,7 +23,7 @@ impl Steps {
                 _ => steps.extend(same),
             }
         }
-        Self(steps)
+        Self(steps.into())
     }
 
     pub fn partitions(&self) -> impl Iterator<Item = Partition> {
@@ -55,7 +57,7 @@ mod tests {
             assert!(Steps::to(&partitions).partitions().eq(partitions));
         }
         assert_eq!(
-            Steps::to(&Vec::from_iter((0..16_384).map(Partition))).0,
+            *Steps::to(&Vec::from_iter((0..16_384).map(Partition))).0,
             [0, 0, 16_383]
         );
     }

@@ -37,7 +37,7 @@ fn send_through_faults(net: &mut Net) -> Vec<Sent> {
                 let track = net.rng.choice(Track::ALL).unwrap();
                 let bytes = net.rng.choice([8, 8, 8, 700, 3000]).unwrap();
                 let (channel, item_) = (&mut net[from].channel, item(sent.len() as u64, bytes));
-                channel.set_state(vec![item(*state, 8)]);
+                channel.set_state(vec![vec![item(*state, 8)]]);
                 let position = match channel.credit(to, track) {
                     0 => channel.send(to, track, &item_),
                     _ => channel.request(to, track, &item_),
@@ -147,7 +147,7 @@ fn a_session_outlasts_an_hour_of_silence() {
 #[test]
 fn a_restart_ends_the_session_and_the_next_begins_with_the_state() {
     let mut net = Net::open(2, Links::of(28));
-    net[A].channel.set_state(vec![item(1, 8)]);
+    net[A].channel.set_state(vec![vec![item(1, 8)]]);
     let told = net[A].channel.step(B);
     net.wait_for(A, told);
     net[B].channel = Channel::default();

@@ -55,7 +55,7 @@ fn what_a_stream_lost_as_a_cut_began_goes_soon_after_the_heal_however_long_the_c
     let wait_after = |seconds: u64| {
         let mut net = Net::open(2, Links::of(28));
         (net.links.drops_datagrams, net.links.drops_streams) = (true, true);
-        net[A].channel.set_state(vec![vec![0; 16 << 10]]);
+        net[A].channel.set_state(vec![vec![vec![0; 16 << 10]]]);
         let step = net[A].channel.step(B);
         net.run(millis(1000 * seconds));
         net.links = Links::of(28);

@@ -129,7 +129,16 @@ impl Node {
                 Item::Repair(item) => self.receive_repair(from, item, bytes),
                 Item::Started => self.background.hear_of_start(&mut self.local),
                 Item::State(state) => self.take_state(from, state, Company::default()),
-                Item::StateWithoutDisk(state, company) => self.take_state(from, state, company),
+                Item::Partitions(label, list) => {
+                    (self.peers_lists).add(&self.local.peers.channel, from, label, list)
+                }
+                Item::Outline(outline) => match self.peers_lists.fill(from, outline) {
+                    Some((state, company)) => self.take_state(from, state, company),
+                    None => {
+                        self.local.peers.hang_up(from);
+                        break;
+                    }
+                },
                 Item::Company(company) => self.local.peers.hear_of_company(&company),
                 Item::Serve(item) => self.work.push_back(work(traffic, Body::Serve(item))),
                 Item::Lease(message) => self.work.push_back(work(traffic, Body::Lease(message))),

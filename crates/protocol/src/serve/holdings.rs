@@ -17,6 +17,7 @@ use cartwheel_ring::{NodeId, Partition, Ring};
 use smallvec::SmallVec;
 
 use self::backing::{Backing, Pulled};
+use super::outline::OwnLists;
 use super::scope::OwnScope;
 use super::{Audience, Holding, Peers, Standing, State, Turn, Version, Voter};
 use crate::item::Item;
@@ -40,7 +41,9 @@ const TRICKLE_ROUNDS: usize = 40;
 const TOLD_PER_BEAT: usize = 4;
 /// The pause after a review of the episodes, for each of their partitions.
 const REST_PER_PARTITION: Duration = Duration::from_micros(25);
-/// A state goes as datagrams unless its copies for all members come to more than this. All that follows one on a stream waits for that.
+/// The pause after a search of the untold, for each beyond a handful.
+const REST_PER_MEMBER: Duration = Duration::from_micros(50);
+/// A part of a state goes as datagrams unless its copies for all members come to more than this. All that follows one on a stream waits for that.
 const STATE_BURST_BYTES: usize = 512 << 10;
 
 #[derive(Default)]
@@ -51,6 +54,7 @@ pub(crate) struct Holdings {
     has_lost_disk: bool,
     episodes: Vec<Episode>,
     scope: OwnScope,
+    lists: OwnLists,
     /// The version in which the node last let go of rows.
     released: Map<Partition, Version>,
     version: Version,
@@ -75,6 +79,8 @@ pub(crate) struct Holdings {
     next_trickle: Time,
     told_per_trickle: usize,
     reviewed: Time,
+    /// When to look again for members that are overdue a version. One that acknowledges the last gets the next anyway.
+    next_search: Time,
 }
 
 struct Episode {
@@ -410,12 +416,13 @@ impl Holdings {
                 scope: self.scope.declaration(),
             };
             let company = turn.peers.own_company();
-            let item = match has_failed && turn.settings.level >= Level::V13 {
-                true => Item::StateWithoutDisk(state.clone(), company.clone()).encode(),
-                false => Item::State(state.clone()).encode(),
+            let parts = match turn.settings.level >= Level::V13 {
+                true => (self.lists).parts_of(state.clone(), has_failed.then(|| company.clone())),
+                false => vec![Item::State(state.clone())],
             };
             let most_bytes = STATE_BURST_BYTES / turn.view.present().len().max(1);
-            (turn.peers.channel).set_state(pieces::split(item, most_bytes));
+            let in_pieces = |part: &Item| pieces::split(part.encode(), most_bytes);
+            (turn.peers.channel).set_state(parts.iter().map(in_pieces).collect());
             turn.peers.take_state(turn.me, state, company);
         }
         let (view, peers) = (turn.view, &*turn.peers);
@@ -489,7 +496,9 @@ impl Holdings {
             }
         }
         // Some may have been silent when this version was published.
-        if is_reviewing && self.announced < version {
+        if is_reviewing && self.announced < version && turn.now >= self.next_search {
+            let crowd = self.untold.len().saturating_sub(HANDFUL);
+            self.next_search = turn.now + REST_PER_MEMBER * crowd as u32;
             for (&node, telling) in &mut self.untold {
                 if telling.is_overdue(peers, node, version) {
                     (telling.under_way).push((peers.channel.step_in_bulk(node), version));

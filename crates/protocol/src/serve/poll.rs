@@ -8,6 +8,8 @@
 //! A holder may let go of a row between the voters' answers and its own. Every owner has the row by then. So if a holder
 //! has let go of any since it last said what it holds, a voter is asked again, in a new **round**.
 
+use std::time::Duration;
+
 use cartwheel_ring::{NodeId, Owners, Partition};
 use smallvec::SmallVec;
 
@@ -15,15 +17,19 @@ use super::items::Tenure;
 use super::peers::failed_holders::Hidden;
 use super::peers::{Holder, Life};
 use super::read::pushing::{self, Unsettled};
+use super::roster::{OfNode, Roster};
 use super::route::{Few, Route};
 use super::{Duty, Peers, Request, Standing, Tag, ToReplica, Turn, Vote, Voter, Waiter};
 
+use crate::Time;
 use crate::message::Id;
 use crate::pairs::Covering;
 use crate::readiness::Readiness;
+use crate::timing::serve::LATE_ANSWER;
 
 /// In a large cluster, more than so many are asked only once an owner has voted or is silent. A founding leaves that many, and no voter.
 const MOST_HOLDERS_AT_ONCE: usize = 12;
+const REST_PER_HOLDER: Duration = Duration::from_micros(500);
 /// How far down each data center's preference list to look for a previous owner.
 const PREVIOUS_OWNERS_ASKED: usize = 4;
 /// And for a caretaker, before a read is refused. One may be further down, if the members before it were full.
@@ -36,10 +42,12 @@ pub(crate) struct Poll {
     pub owners: Owners,
     /// R, as it was under these owners.
     usual_r: usize,
-    holders: Vec<Holder>,
+    holders: Roster<[Holder; 0]>,
     /// The count of news of holders that it has followed.
     followed: u64,
-    voices: SmallVec<[Voice; 3]>,
+    voices: Roster<[Voice; 3]>,
+    /// When it last worked out whom to ask.
+    asked_at: Time,
     round: u16,
     /// A voter must answer this round or a later one.
     needed_round: u16,
@@ -76,6 +84,18 @@ struct Voice {
     tenure: Option<Tenure>,
 }
 
+impl OfNode for Voice {
+    fn node(&self) -> NodeId {
+        self.node
+    }
+}
+
+impl OfNode for Holder {
+    fn node(&self) -> NodeId {
+        self.node
+    }
+}
+
 /// What a poll may yet come to.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Outlook {
@@ -100,9 +120,10 @@ impl Poll {
             partitions: partitions.into(),
             owners,
             usual_r: turn.settings.r,
-            holders: Vec::new(),
+            holders: Roster::new(),
             followed: 0,
-            voices: SmallVec::new(),
+            voices: Roster::new(),
+            asked_at: turn.now,
             round: 0,
             needed_round: 0,
             is_idle: false,
@@ -148,11 +169,12 @@ impl Poll {
             .iter()
             .flat_map(|it| turn.peers.holders.of(*it))
         {
-            let is_same = |it: &Holder| (it.node, it.backer) == (holder.node, holder.backer);
+            let is_same = |it: &Holder| it.backer == holder.backer;
             if !turn.peers.unlisted().contains(&holder.node) && !turn.view.is_present(holder.node) {
                 // It has gone, but may yet be listed again.
                 self.followed = 0;
-            } else if !self.holders.iter().any(is_same) && !self.has_turned_to(holder.node) {
+            } else if !self.has_turned_to(holder.node) && !self.holders.of(holder.node).any(is_same)
+            {
                 self.holders.push(holder);
             }
         }
@@ -191,7 +213,7 @@ impl Poll {
             },
             partitions: SmallVec::new(),
             owners: self.owners.clone(),
-            holders: Vec::new(),
+            holders: Roster::new(),
             voices: self.voices.clone(),
             ahead: Vec::new(),
             ..*self
@@ -202,7 +224,7 @@ impl Poll {
     pub fn only(&self, id: Id, partition: Partition) -> Self {
         let mut poll = self.narrowed(id);
         (poll.partitions, poll.holders) = ([partition].into(), self.holders.clone());
-        for voice in &mut poll.voices {
+        for voice in poll.voices.iter_mut() {
             (voice.awaited, voice.is_due) = (None, false);
         }
         poll
@@ -230,7 +252,7 @@ impl Poll {
     }
 
     pub fn is_holder(&self, node: NodeId) -> bool {
-        self.holders.iter().any(|it| it.node == node)
+        self.holders.place(node).is_some()
     }
 
     pub fn has_turned_to(&self, node: NodeId) -> bool {
@@ -355,8 +377,8 @@ impl Poll {
         } else {
             Covering::Doubted
         });
-        let may_have_let_go = |it: &Holder| it.node == from && it.may_have_let_go(vote);
-        if is_first && self.holders.iter().any(may_have_let_go) {
+        let may_have_let_go = |it: &Holder| it.may_have_let_go(vote);
+        if is_first && self.holders.of(from).any(may_have_let_go) {
             self.round = self.round.saturating_add(1);
             self.needed_round = self.round;
         }
@@ -442,6 +464,18 @@ impl Poll {
             || (self.has_holders() && !self.wanted_for_holders(peers).is_empty())
     }
 
+    /// Each look at a crowd of holders takes time for them all. So while any has yet to answer, there need be none before this.
+    pub fn rests_until(&self, turn: &Turn) -> Option<Time> {
+        let crowd = self.holders.len().checked_sub(MOST_HOLDERS_AT_ONCE + 1)?;
+        let until = self.asked_at + (REST_PER_HOLDER * crowd as u32).min(LATE_ANSWER);
+        let is_awaited = |it: &Voice| {
+            (it.awaited.is_some() || it.is_due)
+                && self.is_holder(it.node)
+                && turn.peers.link(it.node) != Standing::Silent
+        };
+        (turn.now < until && self.voices.iter().rev().any(is_awaited)).then_some(until)
+    }
+
     /// Asks whoever it must, to hear so many voters and the holders. `question` is told whether it is for a holder.
     pub fn ask(
         &mut self,
@@ -456,6 +490,7 @@ impl Poll {
                 may_get_reply: true,
             };
         }
+        self.asked_at = turn.now;
         let route = Route::through(turn, &self.owners).for_one_of_many(turn);
         let mut wanted = self.wanted_for_holders(turn.peers);
         wanted.retain(|node| !self.has_replied(*node));
@@ -645,11 +680,11 @@ impl Poll {
     }
 
     fn voice(&self, node: NodeId) -> Option<&Voice> {
-        self.voices.iter().find(|it| it.node == node)
+        self.voices.of(node).next()
     }
 
     fn voice_mut(&mut self, node: NodeId) -> &mut Voice {
-        let place = self.voices.iter().position(|it| it.node == node);
+        let place = self.voices.place(node);
         let place = place.unwrap_or_else(|| {
             let (readiness, awaited, answered) = (Readiness::WriteOnly, None, None);
             self.voices.push(Voice {

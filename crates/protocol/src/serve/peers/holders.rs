@@ -18,19 +18,28 @@ pub(crate) struct Holder {
     said_in: (Id, Version),
 }
 
-/// Names one holding of one member.
+/// Names one holding of one member, or one set of partitions.
 type Serial = u64;
 
 /// It has each member's last word, however long that member has been silent since.
 #[derive(Default)]
 pub(crate) struct KnownHolders {
-    by_member: Map<NodeId, Vec<(Steps, Serial)>>,
-    /// A holding can have thousands of partitions, so this changes only as one begins or ends, and not with each state.
+    by_member: Map<NodeId, Vec<Entry>>,
+    /// Holders mostly hold the partitions of one set of owners, so hundreds may name the same.
+    sets: Map<Steps, Serial>,
+    /// A set can have thousands of partitions, so this changes only with its first holder and its last.
     by_partition: PartitionMap<SmallVec<[Serial; 3]>>,
-    holders: Map<Serial, Holder>,
+    /// Sorted.
+    by_set: Map<Serial, Vec<(Serial, Holder)>>,
     last_serial: Serial,
-    /// Counts the states that have named any holding.
+    /// Counts the holdings that have begun, or changed their backers.
     pub news: u64,
+}
+
+struct Entry {
+    partitions: Steps,
+    set: Serial,
+    serial: Serial,
 }
 
 impl Holder {
@@ -48,8 +57,10 @@ impl Holder {
 
 impl KnownHolders {
     pub fn of(&self, partition: Partition) -> Vec<Holder> {
-        let serials = self.by_partition.get(partition).into_iter().flatten();
-        serials.map(|it| self.holders[it]).collect()
+        let sets = self.by_partition.get(partition).into_iter().flatten();
+        sets.flat_map(|it| &self.by_set[it])
+            .map(|it| it.1)
+            .collect()
     }
 
     pub(super) fn has(&self, node: NodeId) -> bool {
@@ -62,22 +73,27 @@ impl KnownHolders {
     }
 
     pub(super) fn replace(&mut self, node: NodeId, said_in: (Id, Version), holdings: Vec<Holding>) {
-        self.news += u64::from(!holdings.is_empty());
         let mut earlier = self.by_member.remove(&node).unwrap_or_default();
         for Holding { partitions, backer } in holdings {
-            let serial = match earlier.iter().position(|(it, _)| *it == partitions) {
-                Some(place) => earlier.swap_remove(place).1,
-                None => self.begin(&partitions),
+            let entry = match earlier.iter().position(|it| it.partitions == partitions) {
+                Some(place) => earlier.swap_remove(place),
+                None => self.begin(partitions),
             };
-            self.holders.insert(
-                serial,
-                Holder {
-                    node,
-                    backer,
-                    said_in,
-                },
-            );
-            (self.by_member.entry(node).or_default()).push((partitions, serial));
+            let holder = Holder {
+                node,
+                backer,
+                said_in,
+            };
+            let holders = self.by_set.entry(entry.set).or_default();
+            let is_news = match holders.binary_search_by_key(&entry.serial, |it| it.0) {
+                Ok(place) => std::mem::replace(&mut holders[place].1, holder).backer != backer,
+                Err(place) => {
+                    holders.insert(place, (entry.serial, holder));
+                    true
+                }
+            };
+            self.news += u64::from(is_news);
+            self.by_member.entry(node).or_default().push(entry);
         }
         self.end(earlier);
     }
@@ -87,29 +103,86 @@ impl KnownHolders {
         self.end(earlier);
     }
 
-    fn begin(&mut self, partitions: &Steps) -> Serial {
+    fn begin(&mut self, partitions: Steps) -> Entry {
         self.last_serial += 1;
-        for partition in partitions.partitions() {
+        let serial = self.last_serial;
+        let set = *self.sets.entry(partitions.clone()).or_insert(serial);
+        for partition in partitions.partitions().take_while(|_| set == serial) {
             (self
                 .by_partition
                 .get_or_insert_with(partition, SmallVec::new))
-            .push(self.last_serial);
+            .push(set);
         }
-        self.last_serial
+        Entry {
+            partitions,
+            set,
+            serial,
+        }
     }
 
-    fn end(&mut self, holdings: Vec<(Steps, Serial)>) {
-        for (partitions, serial) in holdings {
-            self.holders.remove(&serial);
+    fn end(&mut self, entries: Vec<Entry>) {
+        for Entry {
+            partitions,
+            set,
+            serial,
+        } in entries
+        {
+            let holders = self.by_set.entry(set).or_default();
+            holders.retain(|it| it.0 != serial);
+            if !holders.is_empty() {
+                continue;
+            }
+            self.by_set.remove(&set);
+            self.sets.remove(&partitions);
             for partition in partitions.partitions() {
-                let serials = self
+                let sets = self
                     .by_partition
                     .get_or_insert_with(partition, SmallVec::new);
-                serials.retain(|it| *it != serial);
-                if serials.is_empty() {
+                sets.retain(|it| *it != set);
+                if sets.is_empty() {
                     self.by_partition.remove(partition);
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn each_partition_has_the_holders_that_last_named_it() {
+        let (mut known, mut said) = (KnownHolders::default(), BTreeMap::new());
+        let mut rng = fastrand::Rng::with_seed(1);
+        for version in 0..2000 {
+            let (node, count) = (NodeId(rng.u64(..6)), rng.usize(..4));
+            let sets = Vec::from_iter((0..count).map(|_| rng.u8(1..8)));
+            let has = |set: u8, partition: u16| set >> partition & 1 == 1;
+            let holding = |set: &u8| {
+                let partitions = (0..3).filter(|it| has(*set, *it)).map(Partition);
+                Holding {
+                    partitions: Steps::to(&Vec::from_iter(partitions)),
+                    backer: None,
+                }
+            };
+            known.replace(node, (Id(1), version), sets.iter().map(holding).collect());
+            said.insert(node, (version, sets));
+            for partition in 0..3 {
+                let holders = known.of(Partition(partition));
+                let mut found = Vec::from_iter(holders.iter().map(|it| (it.node, it.said_in.1)));
+                found.sort_unstable();
+                let expected = said.iter().flat_map(|(node, (version, sets))| {
+                    sets.iter()
+                        .filter(|it| has(**it, partition))
+                        .map(|_| (*node, *version))
+                });
+                assert_eq!(found, Vec::from_iter(expected));
+            }
+        }
+        said.keys().for_each(|it| known.forget(*it));
+        assert!(known.partitions() == 0 && known.sets.is_empty() && known.by_set.is_empty());
     }
 }

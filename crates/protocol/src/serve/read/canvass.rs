@@ -152,6 +152,10 @@ impl Canvass {
         wake: &mut Wake,
         question: &impl Fn(bool) -> ToReplica,
     ) -> Verdict {
+        if let Some(until) = self.poll.rests_until(turn) {
+            wake.by(until);
+            return Verdict::Wait;
+        }
         self.poll.follow_holders(turn);
         let mut tally = Tally {
             lacks_backing: support.backing != Backing::Enough,
