@@ -173,7 +173,7 @@ impl Poll {
             if !turn.peers.unlisted().contains(&holder.node) && !turn.view.is_present(holder.node) {
                 // It has gone, but may yet be listed again.
                 self.followed = 0;
-            } else if !self.has_turned_to(holder.node) && !self.holders.of(holder.node).any(is_same)
+            } else if !self.holders.of(holder.node).any(is_same) && !self.has_turned_to(holder.node)
             {
                 self.holders.push(holder);
             }
