@@ -145,6 +145,25 @@ fn a_session_outlasts_an_hour_of_silence() {
 }
 
 #[test]
+fn a_part_of_the_state_is_sent_again_only_if_some_state_has_lacked_it_or_the_session_is_new() {
+    let mut net = Net::open(2, Links::of(28));
+    let tell = |net: &mut Net, states: &[&[u64]]| {
+        for parts in states {
+            (net[A].channel).set_state(parts.iter().map(|it| vec![item(*it, 8)]).collect());
+        }
+        let told = net[A].channel.step(B);
+        net.wait_for(A, told);
+        Vec::from_iter(net[B].got.drain(..).map(|it| it.number))
+    };
+    assert_eq!(tell(&mut net, &[&[1, 2, 10]]), [1, 2, 10]);
+    assert_eq!(tell(&mut net, &[&[1, 2, 3, 11]]), [3, 11]);
+    assert_eq!(tell(&mut net, &[&[1, 3, 12], &[1, 2, 3, 13]]), [2, 13]);
+    net[B].channel = Channel::default();
+    tell(&mut net, &[]);
+    assert_eq!(tell(&mut net, &[]), [1, 2, 3, 13]);
+}
+
+#[test]
 fn a_restart_ends_the_session_and_the_next_begins_with_the_state() {
     let mut net = Net::open(2, Links::of(28));
     net[A].channel.set_state(vec![vec![item(1, 8)]]);
