@@ -33,6 +33,7 @@ New walks then found the rows on disk, passed over them, and **earned a vote**. 
 - A pull looks rows up and does not scan, so it sees what a write would, unless the slot is evicted while an older read of the device says "missing". A row that a lookup finds meanwhile is therefore written again. Making pulls wait would have stopped all other partitions too.
 
 The story passed at first without the fix, since a walk scans only leaves that count some row. A busy node has one in every leaf.
+The other owner's walk mends a replaced row too, so no story fails if only the shipment's own walk is cut short.
 
 ## Measurements
 
@@ -56,7 +57,7 @@ Three quarters are in the thread that makes tables. Compressing blocks again is 
 **Two wrong guesses** at why the first runs were slow: that this thread, being niced, was starved, and that the machine was merely noisy. The pace was at its floor while the peers walked the new disk's tree.
 A round of settling leaves such a walk until its peer has caught up. But it did not if it began with a cursor, and then found that to be no good.
 
-**A void cursor could also pass for a sign of a revert**, since the log was asked where it had forked. That was found by reading. No story reaches it, so its planted bug is marked `uncaught`.
+**A void cursor could also pass for a sign of a revert**, since the log was asked where it had forked. That was found by reading. It takes two empty disks, which give each other cursors before either is filled.
 
 ## What is left
 

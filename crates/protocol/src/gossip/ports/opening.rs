@@ -20,7 +20,7 @@ const FIRST_LOOK: Duration = Duration::from_millis(300);
 const FIRST_SYNCS: Duration = Duration::from_secs(3);
 /// It opens after so long without writes or syncs, since it may be needed, or unable to vote.
 const LULL: Duration = Duration::from_millis(1500);
-const LONGEST_WAIT: Duration = Duration::from_secs(20);
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
 /// So many neighbours stand for the data center. One that has owed a pong for so long is not running.
 const NEIGHBOURS_WATCHED: usize = 8;
@@ -180,7 +180,7 @@ mod tests {
         };
         assert_eq!(opens_after(is_stuck), 45);
         let is_slow = |_, it: &mut Seen| (it.has_caught_up, it.is_syncing) = (false, true);
-        assert_eq!(opens_after(is_slow), 200);
-        assert_eq!(opens_after(|_, it| it.closed_neighbours = 1), 200);
+        assert_eq!(opens_after(is_slow), 300);
+        assert_eq!(opens_after(|_, it| it.closed_neighbours = 1), 300);
     }
 }
