@@ -4,7 +4,8 @@
 //! no time to spare, and grows while it is all being used, between a floor and a ceiling. It is counted in bytes taken in. Work that moves few
 //! bytes is charged as the bytes that would take as long, or it would have no pace at all.
 //!
-//! A node with no idle time at all **gives way**: it goes below the floor, but only for as long as the rush after a heal lasts.
+//! A node with no idle time at all **gives way**: pulls, its own and its peers', get a small share of its time whatever the credit. That
+//! lasts only as long as the rush after a heal does.
 //!
 //! A pull must also read all that its source logs meanwhile, and no fixed floor keeps up with every rate of writes. So writes
 //! **earn** credit of their own, which pays only for that.
@@ -59,9 +60,9 @@ const LATE_SHARE: f64 = 0.02;
 const LEAST_IDLE_SHARE: f64 = 0.2;
 /// With less than this, the next job begins at the floor. The starting rate would stall clients for the beats that it takes to cut it.
 const AMPLE_IDLE_SHARE: f64 = 0.7;
-/// With less than this, it gives way: it takes this share of its rate, for so many beats. Each beat with time to spare earns one back.
+/// With less than this, it gives way: pulls take this share of its time, for so many beats. Each beat with time to spare earns one back.
 const NO_IDLE_SHARE: f64 = 0.05;
-const SHARE_WHILE_GIVING_WAY: f64 = 0.25;
+const SHARE_WHILE_GIVING_WAY: f64 = 0.02;
 const MOST_BEATS_GIVEN: u32 = 100;
 /// Sending a row takes a fraction of the time that merging it does. So a strained source holds a pull to so many floors.
 const FLOORS_OF_A_SOURCE: f64 = 4.0;
@@ -164,7 +165,9 @@ impl Pacer {
             let least = FLOORS_OF_A_SOURCE * self.pacing.floor_bytes_per_second as f64;
             self.rate = self.rate.min(least.max(before * 0.75));
         }
-        self.is_giving_way = self.idle_share < NO_IDLE_SHARE && self.beats_given < MOST_BEATS_GIVEN;
+        self.is_giving_way = self.pacing.enabled
+            && self.idle_share < NO_IDLE_SHARE
+            && self.beats_given < MOST_BEATS_GIVEN;
         self.beats_given = (self.beats_given + u32::from(self.is_giving_way))
             .saturating_sub((!self.is_strained).into());
         self.retune(self.pacing);
@@ -186,19 +189,21 @@ impl Pacer {
         self.time_taken < time::SLICE
     }
 
+    /// Whether it is giving way, and the next slice is not due.
+    pub fn is_resting(&self) -> bool {
+        self.is_giving_way && !self.has_time()
+    }
+
     pub fn take_time(&mut self, micros: usize) {
         self.time_taken += micros;
     }
 
     /// Once a tick. Gives the seconds since the last time.
     pub fn refill(&mut self, now: Time) -> f64 {
-        self.time_taken = 0;
         let seconds = (now - std::mem::replace(&mut self.refilled, now)).as_secs_f64();
-        let rate = match self.is_giving_way {
-            true => self.rate * SHARE_WHILE_GIVING_WAY,
-            false => self.rate,
-        };
-        self.credit = (self.arrears).share(rate * seconds, self.credit, self.rate * BURST);
+        let rested = (seconds * SHARE_WHILE_GIVING_WAY * 1e6).ceil() as usize;
+        self.time_taken = self.time_taken.saturating_sub(rested) * usize::from(self.is_giving_way);
+        self.credit = (self.arrears).share(self.rate * seconds, self.credit, self.rate * BURST);
         self.ran_out |= self.is_in_arrears();
         seconds
     }
@@ -272,31 +277,23 @@ mod tests {
     }
 
     #[test]
-    fn a_node_with_no_time_at_all_gives_way_for_ten_seconds_and_then_keeps_to_the_floor() {
-        let (mut pacer, mut now) = (
-            Pacer::new(Pacing::default(), Time::default()),
-            Time::default(),
-        );
-        let mut floors_in_ten_seconds = |idle_share| {
+    fn a_node_with_no_time_at_all_gives_way_for_ten_seconds_and_again_only_after_a_rest() {
+        let mut now = Time::default();
+        let mut pacer = Pacer::new(Pacing::default(), now);
+        let mut slices_in_ten_seconds = |idle_share| {
             pacer.set_idle_share(idle_share);
-            let mut kilobytes = 0;
-            for tick in 0..5000 {
-                _ = tick % 50 == 0 && pacer.adjust();
+            let takes_slice = |tick: &u32| {
+                _ = tick.is_multiple_of(50) && pacer.adjust();
                 now += Duration::from_millis(2);
                 pacer.refill(now);
-                while pacer.has_credit() {
-                    pacer.spend(1024);
-                    kilobytes += 1;
-                }
-            }
-            (kilobytes * 1024) as f64 / 10.0 / pacer.pacing.floor_bytes_per_second as f64
+                let has_time = pacer.has_time();
+                pacer.take_time(time::SLICE * usize::from(has_time));
+                has_time
+            };
+            (0..5000).filter(takes_slice).count() / 100
         };
-        floors_in_ten_seconds(0.1);
-        for (idle_share, floors) in [(0.0, 0.25), (0.0, 1.0), (0.1, 1.0), (0.0, 1.0)] {
-            assert!((floors_in_ten_seconds(idle_share) - floors).abs() < 0.01);
-        }
-        floors_in_ten_seconds(0.5);
-        assert_eq!(pacer.beats_given, 0);
+        let hundreds = [0.0, 0.0, 0.1, 0.0, 0.5, 0.0].map(&mut slices_in_ten_seconds);
+        assert_eq!(hundreds, [4, 50, 50, 50, 50, 4]);
     }
 
     #[test]

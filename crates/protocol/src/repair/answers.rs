@@ -21,7 +21,7 @@ use crate::{Level, Map};
 const LISTED_BYTES: usize = 20;
 /// A page ends after so many changes, however few of them were asked for.
 const MAX_CHANGES_READ: usize = 8192;
-const CHANGES_PER_MICROSECOND: usize = 8;
+const CHANGES_PER_MICROSECOND: usize = 3;
 /// A page of a list ends after so many bytes of rows. Beginning a partition counts as some.
 const MAX_BYTES_SCANNED: usize = 512 << 10;
 const BYTES_PER_SEEK: usize = 4 << 10;
