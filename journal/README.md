@@ -101,6 +101,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Path MTU](path-mtu.md): datagrams start large, and shrink only when they seem to vanish. The link has a simpler rule now.
 - [Send windows](send-windows.md): large writes wait for room in each stream, where they used to be resent until they were refused.
 - [Pulls by the group](pulls-by-the-group.md): cursors and confirmations as sets of bits, and slices of half a millisecond. Warming healed links gained nothing.
+- [Returning nodes](returning-nodes.md): a node that restarts in a busy cluster catches up before it opens, and pulls give way on a saturated one.
 - [Pulls](pulls.md): a log of changed keys replaced handoff, and the walks of trees after a restart.
 - [Faults that made work](faults-that-made-work.md): why a heal stalled, and what each cure gained.
 - [Rejoins that end](rejoins-that-end.md): a pull has a goal and a holder gets its backer again, but a saturated cluster still falls behind at a heal.
