@@ -346,7 +346,6 @@ impl Store {
     }
 
     /// Has the processor fetch some keys' slots from main memory together, which takes little longer than for one. It reads no disk.
-    #[allow(dead_code)]
     pub fn warm(&self, keys: impl IntoIterator<Item = impl Keyed>) {
         const AT_ONCE: usize = 16;
         let mut ids = keys.into_iter().map(|it| self.id_of(it)).peekable();

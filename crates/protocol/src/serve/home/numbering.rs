@@ -276,6 +276,8 @@ impl Numbering {
             removals.map(|it| (it, None)).partition(|_| is_alone);
         let mut step =
             (witness.filter(|_| !stepping.is_empty())).map(|it| Step::take(turn.peers, it));
+        let asks = askers.iter().filter_map(|it| self.asks.get(it));
+        turn.store.warm(asks.map(|it| &it.number.key));
         let known = Vec::from_iter(
             askers
                 .into_iter()

@@ -44,6 +44,10 @@ impl Replica {
         if !(turn.has_disk() && self.confirming.has_room()) {
             return Err(StoreUnavailable);
         }
+        // A home has only just looked at them.
+        if from != turn.me {
+            turn.store.warm(loads.iter().map(|it| &it.delta.parcel.key));
+        }
         let (clock, mut refusals) = (turn.time().time, Vec::new());
         let mut merged = SmallVec::<[Merged; 1]>::new();
         loads.retain(|load| {
