@@ -26,6 +26,9 @@ use super::{Client, Credential, PoolReading, Rejection};
 /// What a connection may hold without waiting for a pool. It is counted all the same: see [`Client::count_buffers`].
 pub const ALLOWANCE_BYTES: usize = 32 << 10;
 
+/// For reading a cart of some 2,000 lines.
+const MIDDLING_BYTES: usize = 192 << 10;
+
 /// Spare memory is only for things of which so many would fit in the common pool.
 const SPARE_SHARES: usize = 16;
 
@@ -177,6 +180,16 @@ impl MemoryPermit {
     pub fn try_spare(client: &Arc<Client>, bytes: usize) -> Option<Self> {
         let mut permit = Self::empty(client);
         permit.try_grow_into_spare(bytes).then_some(permit)
+    }
+
+    /// The same for a command of a pipeline. One of middling size competes with ordinary ones as their equal: deep pipelines leave
+    /// nothing spare, just when a connection can least afford to run such commands one at a time.
+    pub fn try_in_pipeline(client: &Arc<Client>, bytes: usize) -> Option<Self> {
+        if bytes > MIDDLING_BYTES {
+            return Self::try_spare(client, bytes);
+        }
+        let mut permit = Self::empty(client);
+        permit.try_grow_within(bytes, usize::MAX).then_some(permit)
     }
 
     /// Memory from this pool, if that takes no waiting.

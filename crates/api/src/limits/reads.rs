@@ -54,13 +54,13 @@ impl SizeHints {
         key.space() == Space::Cart && self.get(key).is_none()
     }
 
-    fn get(&self, key: &Key) -> Option<usize> {
+    pub fn get(&self, key: &Key) -> Option<usize> {
         let hint = self.slot(key).load(Relaxed);
         let size = (hint & Self::SIZE) as usize;
         (hint ^ key.table_hash() <= Self::SIZE && size > SMALL_ROW_BYTES).then_some(size)
     }
 
-    fn set(&self, key: &Key, bytes: usize) {
+    pub fn set(&self, key: &Key, bytes: usize) {
         if bytes > SMALL_ROW_BYTES || self.get(key).is_some() {
             self.slot(key).store(
                 (key.table_hash() & !Self::SIZE) | Self::SIZE.min(bytes as u64),
@@ -82,6 +82,9 @@ pub trait ReplyMemory {
     /// pool of replies: behind another that waits for the pool, it would hold it for ever.
     fn wait_until_first(&self) -> impl Future<Output = ()> + Send;
 
+    /// Memory that no pool is waited for. `None` only once the request [is first](Self::wait_until_first).
+    fn spare(&self, bytes: usize) -> impl Future<Output = Option<MemoryPermit>> + Send;
+
     /// Call after a read, before asking whether [the client is there](crate::presence). After a stall, a Redis connection first needs its
     /// client to acknowledge something, and may send the `first_byte` of this request's reply for that.
     fn hear_client(&self, first_byte: u8) -> impl Future<Output = ()> + Send;
@@ -100,11 +103,10 @@ pub trait ReplyMemory {
         Self: Sync,
     {
         async move {
-            if let Some(permit) = MemoryPermit::try_spare(self.client(), bytes) {
-                return permit;
+            match self.spare(bytes).await {
+                Some(permit) => permit,
+                None => MemoryPermit::reserve(self.client(), pool, bytes).await,
             }
-            self.wait_until_first().await;
-            MemoryPermit::reserve(self.client(), pool, bytes).await
         }
     }
 }
@@ -116,6 +118,10 @@ impl ReplyMemory for Arc<Client> {
     }
 
     async fn wait_until_first(&self) {}
+
+    async fn spare(&self, bytes: usize) -> Option<MemoryPermit> {
+        MemoryPermit::try_spare(self, bytes)
+    }
 
     async fn hear_client(&self, _: u8) {}
 }

@@ -386,7 +386,7 @@ impl Connection<'_> {
         let wanted = (self.held() + MAX_START_BYTES).saturating_sub(ALLOWANCE_BYTES);
         depth < MAX_DEPTH
             && !self.environment.client.is_stranger()
-            && !(self.pipeline.has_futures() && self.environment.is_short_of_memory())
+            && !self.pipeline.is_short_of_memory()
             && (wanted <= self.permit.bytes() || self.permit.try_grow(wanted + DRAW_BYTES))
     }
 }

@@ -133,8 +133,12 @@ impl<'a> Environment<'a> {
 
     pub fn announce_first(&self, command: Sequence) {
         let mut front = self.front.lock().unwrap();
-        front.first = Some(command);
+        front.waiters.forget_before(command);
         front.waiters.wake(command);
+        // The replies before it have freed their memory.
+        if front.first.replace(command) != Some(command) {
+            front.waiters.nudge();
+        }
     }
 }
 
@@ -263,6 +267,28 @@ impl ReplyMemory for Execution<'_> {
             unheard.lock().unwrap().insert(self.sequence, first_byte);
             Box::pin(heard.notified()).await;
         }
+    }
+
+    /// Those that find none try again in order, as earlier replies go. If each waited to be first, each would take a round trip of its own.
+    async fn spare(&self, bytes: usize) -> Option<MemoryPermit> {
+        let mut has_waited = false;
+        poll_fn(|cx| {
+            let mut front = self.environment.front.lock().unwrap();
+            let may_try = !(has_waited && front.waiters.has_any_before(self.sequence));
+            let permit = may_try.then(|| MemoryPermit::try_in_pipeline(self.client(), bytes));
+            let permit = permit.flatten();
+            if permit.is_none() && front.first != Some(self.sequence) && !front.is_over {
+                front.waiters.add(self.sequence, cx.waker());
+                has_waited = true;
+                return Poll::Pending;
+            }
+            if has_waited {
+                front.waiters.wake(self.sequence);
+                front.waiters.nudge();
+            }
+            Poll::Ready(permit)
+        })
+        .await
     }
 
     async fn wait_until_first(&self) {

@@ -14,7 +14,7 @@ use std::task::{Context, Poll, ready};
 
 use cartwheel_commands::{Command, Protocol, Reply, Step, View};
 use cartwheel_protocol::{self as node, Request};
-use cartwheel_ring::Key;
+use cartwheel_ring::{Key, Space};
 use cartwheel_runtime::{Pending, Room, Stopped, meter};
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, FuturesUnordered};
@@ -34,7 +34,9 @@ use super::scripts::MAX_RESULT_BYTES;
 use super::strings::read_strings;
 use super::waiters::Sequence;
 use super::{adds, jobs};
-use crate::limits::{MemoryPermit, Pool, ReplyMemory, SMALL_ROW_BYTES, memory_to_read};
+use crate::limits::{
+    MemoryPermit, Pool, ReplyMemory, SMALL_ROW_BYTES, memory_to_read, with_room_to_grow,
+};
 use crate::own_writes::Demands;
 use crate::store::{Failure, Store};
 use crate::timing::outcome_of_reply;
@@ -79,6 +81,10 @@ pub struct Pipeline<'a> {
     rooms: Vec<Room<'a>>,
     /// What the next command to be queued counts as.
     pub timed: Option<meter::Command>,
+    /// And what has been reserved for its large row.
+    reply_permit: Option<MemoryPermit>,
+    /// Since the futures were last polled, a read has been started that had no memory.
+    has_started_short: bool,
     /// The commands whose replies have just been made, to be timed together.
     ended: Vec<(meter::Command, meter::Outcome)>,
     /// The memory set aside for all of them, apart from their permits.
@@ -169,6 +175,8 @@ impl<'a> Pipeline<'a> {
             next_rooms: None,
             rooms: Vec::new(),
             timed: None,
+            reply_permit: None,
+            has_started_short: false,
             ended: Vec::new(),
             bytes: 0,
         }
@@ -180,6 +188,11 @@ impl<'a> Pipeline<'a> {
 
     pub fn has_futures(&self) -> bool {
         !self.running.is_empty()
+    }
+
+    /// Whether a command waits for memory, which later ones must then not take.
+    pub fn is_short_of_memory(&self) -> bool {
+        self.has_futures() && (self.has_started_short || self.environment.is_short_of_memory())
     }
 
     /// Whether more of a long reply can be made as soon as the output has room.
@@ -506,6 +519,9 @@ impl<'a> Pipeline<'a> {
     /// has sent commands which have yet to start.
     pub fn gather(&mut self, cx: &mut Context, output: &mut Output, has_more: bool) -> bool {
         self.poll_futures(cx);
+        if std::mem::take(&mut self.has_started_short) {
+            cx.waker().wake_by_ref();
+        }
         let of_jobs = std::mem::take(&mut *self.environment.finished.lock().unwrap());
         of_jobs.into_iter().for_each(|it| self.take_finished(it));
         let (depth, length) = (self.depth(), output.len());
@@ -571,10 +587,16 @@ impl<'a> Pipeline<'a> {
     /// Ready if it has written the reply of the first command.
     fn poll_head(&mut self, cx: &mut Context, output: &mut Output, has_more: bool) -> Poll<()> {
         let Environment {
-            store, own_writes, ..
+            store,
+            client,
+            own_writes,
+            ..
         } = self.environment;
         let Some(Queued {
-            place, protocol, ..
+            place,
+            protocol,
+            permits,
+            ..
         }) = self.places.front_mut()
         else {
             return Poll::Pending;
@@ -593,6 +615,9 @@ impl<'a> Pipeline<'a> {
                 ..
             } => {
                 let mut outcome = ready!(pending.poll_unpin(cx));
+                if let (Ok(node::Reply::Found(found)), Some(_)) = (&outcome, permits) {
+                    client.limits.size_hints.set(key, found.bytes());
+                }
                 own_writes.take_in(key, std::mem::take(demands), &mut outcome);
                 if matches!(outcome, Ok(node::Reply::TooLarge { .. })) {
                     self.take_outcome(0, outcome);
@@ -715,6 +740,10 @@ impl<'a> Pipeline<'a> {
         };
         let needs_more =
             matches!(outcome, Ok(node::Reply::TooLarge { .. })) || shape.is_unfinished(&outcome);
+        // It must not wait for memory while it holds some.
+        if let Some(permits) = queued.permits.as_mut().filter(|_| needs_more) {
+            permits.reply = None;
+        }
         let fetched = Fetched { outcome, shape };
         self.places[at].place = match needs_more {
             true => self.run(execution, follow_up(execution, fetched, turn)),
@@ -729,12 +758,9 @@ impl<'a> Pipeline<'a> {
         bytes: usize,
         permit: Option<MemoryPermit>,
     ) {
-        let permits = permit.map(|permit| {
-            Box::new(Permits {
-                request: Some(permit),
-                reply: None,
-            })
-        });
+        let (request, reply) = (permit, self.reply_permit.take());
+        let permits =
+            (request.is_some() || reply.is_some()).then(|| Box::new(Permits { request, reply }));
         let bytes = COMMAND_BYTES + bytes;
         self.places.push_back(Queued {
             sequence: self.next_sequence,
@@ -757,20 +783,31 @@ impl<'a> Pipeline<'a> {
     ) -> Place {
         let client = self.environment.client;
         let key = request.key().expect("a listing is a survey").clone();
-        let (mut is_small, mut demands) = (true, Demands::default());
+        let (mut has_memory, mut demands, mut permit) = (true, Demands::default(), None);
+        let is_due = turn.as_ref().is_none_or(Turn::has_come);
         if let Request::Read(read) = &mut request {
             demands = self.environment.own_writes.demands_of_read(read);
             read.max_bytes = SMALL_ROW_BYTES;
-            is_small = client.limits.size_hints.expects_small(&read.key);
+            has_memory = key.space() == Space::Cart;
+            if let Some(bytes) = client.limits.size_hints.get(&key).filter(|_| has_memory) {
+                read.max_bytes = with_room_to_grow(bytes);
+                let reserve =
+                    || MemoryPermit::try_in_pipeline(client, memory_to_read(read.max_bytes));
+                permit = is_due.then(reserve).flatten();
+                has_memory = permit.is_some();
+                // The next command is to wait until this one has said that it is short.
+                self.has_started_short |= is_due && !has_memory;
+            }
         } else if let Request::Write(write) = &request {
             demands = self.environment.own_writes.demands_of(write);
         }
-        if is_small
+        if has_memory
             && !client.presence.has_dropped_a_write()
-            && turn.as_ref().is_none_or(Turn::has_come)
+            && is_due
             && let Some(room) = self.take_room()
         {
             self.environment.prepare(&mut request);
+            self.reply_permit = permit;
             return Place::Asked {
                 pending: room.submit(request),
                 key,

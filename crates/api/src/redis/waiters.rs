@@ -24,6 +24,24 @@ impl Waiters {
         self.0.is_empty()
     }
 
+    /// Wakes the earliest, which stays among them.
+    pub fn nudge(&self) {
+        let wakers = self.0.values().next().into_iter().flatten();
+        wakers.for_each(Waker::wake_by_ref);
+    }
+
+    /// Any that are left of earlier commands have been dropped.
+    pub fn forget_before(&mut self, command: Sequence) {
+        while self.has_any_before(command) {
+            self.0.pop_first();
+        }
+    }
+
+    pub fn has_any_before(&self, command: Sequence) -> bool {
+        self.0.keys().next().is_some_and(|it| *it < command)
+    }
+
+    /// Also takes it off the list.
     pub fn wake(&mut self, command: Sequence) {
         self.0
             .remove(&command)

@@ -1,9 +1,14 @@
 //! A command in a pipeline waits for earlier ones on its own keys, and for no others.
 
+use std::io::Write;
+use std::thread;
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, ensure};
 use cartwheel_harness::{Cluster, Spec};
 
-use crate::{BINARY, NODE, redis};
+use crate::resp::Redis;
+use crate::{BINARY, NODE, redis, three_nodes};
 
 #[test]
 fn a_command_does_not_wait_for_the_reply_to_another_keys() -> Result<()> {
@@ -23,6 +28,35 @@ fn a_command_does_not_wait_for_the_reply_to_another_keys() -> Result<()> {
     })?;
     redis.0.get_ref().set_nonblocking(true)?;
     assert!(redis.receive().is_err(), "they ran only after the scan");
+    Ok(())
+}
+
+/// The pipeline has no memory to spare, and the node learns only from its first reads that the cart is large. One at a time, they
+/// would take five minutes.
+#[test]
+fn reads_of_a_large_cart_overlap_in_a_deep_pipeline() -> Result<()> {
+    const READS: usize = 3000;
+    let mut cluster = three_nodes()?;
+    let mut redis = redis(&cluster)?;
+    for (key, hundreds) in [("middling", 0..6), ("large", 0..40)] {
+        let lines = |hundred| (0..100).map(move |it| format!(" item-{hundred:05}-{it:05} 1"));
+        let fill = |it| format!("HSET {key}{}", String::from_iter(lines(it)));
+        let mut west = Redis::connect(cluster.node("west-1").redis_addr)?;
+        west.pipeline(&Vec::from_iter(hundreds.map(fill)))?;
+    }
+    cluster.slow_down(&[NODE], Duration::from_millis(50))?;
+    for key in ["middling", "large"] {
+        let (began, mut sender) = (Instant::now(), redis.0.get_ref().try_clone()?);
+        let reads = format!("HGET {key} item-00000-00000\r\n").repeat(READS);
+        thread::spawn(move || sender.write_all(reads.as_bytes()));
+        for done in 0..READS {
+            assert_eq!(redis.receive()?.to_string(), "1");
+            ensure!(
+                began.elapsed() < Duration::from_secs(60),
+                "only {done} of {key}"
+            );
+        }
+    }
     Ok(())
 }
 
