@@ -40,7 +40,7 @@ use crate::local::Local;
 use crate::membership::Backing;
 use crate::message::Id;
 use crate::serve::quorum::Support;
-use crate::serve::{self, Inspection, Listing, Tag, Wake};
+use crate::serve::{self, Due, Inspection, Listing, Tag, Wake};
 use crate::{List, Map, Read, Reads, Reply, Request, Ticket, Time};
 
 /// Whether a request still needs its coordinator.
@@ -72,16 +72,13 @@ pub(crate) struct Coordinator {
     /// Those that wait until the node has heard every member.
     early_listings: Vec<(Ticket, List)>,
     desk: Desk,
-    /// Some peer's standing has changed since all requests were looked at.
-    has_news: bool,
 }
 
 /// A request that waits for other nodes.
 enum UnderWay {
     Ballot(Box<Balloting>),
     Read(Box<Readers>),
-    /// With when it is next to be looked at, unless something changes.
-    Write(Time, Box<Writing>),
+    Write(Due, Box<Writing>),
     Hold(Box<Holding>),
     Inspection(Ticket, Box<Inspection>),
     Listing(Ticket, Box<Listing>),
@@ -101,8 +98,6 @@ struct Desk {
     looks: Looks,
     unheard: Unheard,
     wake: Wake,
-    /// For the write that is being looked at, until its time is [noted](Self::note_due).
-    write_wake: Wake,
     /// For the writes that wait for a read.
     early_wake: Wake,
 }
@@ -113,8 +108,10 @@ impl UnderWay {
             Self::Ballot(balloting) => balloting.advance(local, desk),
             Self::Read(readers) => readers.advance(local, desk),
             Self::Write(due, writing) => {
+                desk.wake.begin_look();
                 let progress = writing.advance(local, desk);
-                desk.note_due(due, progress)
+                *due = writing.due(local, desk);
+                progress
             }
             Self::Hold(holding) => holding.advance(local, desk),
             Self::Inspection(ticket, inspection) => {
@@ -142,8 +139,10 @@ impl UnderWay {
                 .reading
                 .hear(&mut local.turn(), from, tag.round, reply),
             Self::Write(due, writing) => {
+                desk.wake.begin_look();
                 let progress = writing.hear(local, desk, from, tag, reply);
-                return desk.note_due(due, progress);
+                *due = writing.due(local, desk);
+                return progress;
             }
             Self::Hold(holding) => return holding.hear(local, desk, from, tag, reply),
             Self::Inspection(_, inspection) => inspection.hear(from, reply),
@@ -308,7 +307,7 @@ impl Coordinator {
         desk.expiries.start_writes(local, &mut desk.write_convoys);
         while let Some(convoy) = self.desk.write_convoys.next_to_leave() {
             self.begin(local, |local, id| {
-                UnderWay::Write(local.now, Writing::new(local, id, convoy).into())
+                UnderWay::Write(Due::default(), Writing::new(local, id, convoy).into())
             });
         }
         while let Some((ticket, request)) = self.desk.finishers.arriving.pop() {
@@ -356,18 +355,15 @@ impl Coordinator {
     /// Looks at every request, if some peer's standing has changed or some request's time has come.
     pub fn review(&mut self, local: &mut Local, has_changed: bool) {
         if has_changed {
-            (self.desk.unheard, self.has_news) = (Unheard::default(), true);
+            self.desk.unheard = Unheard::default();
         }
         if self.desk.wake.is_due(local.now, has_changed) {
-            self.desk.wake.rest(self.under_way.len());
-            let has_news = std::mem::take(&mut self.has_news);
+            let requests = self.under_way.len();
             self.under_way.retain(|_, it| match it {
-                UnderWay::Write(due, _) if local.now < *due && !has_news => {
-                    self.desk.wake.by(*due);
-                    true
-                }
+                UnderWay::Write(due, _) if self.desk.wake.passes_over(*due) => true,
                 _ => it.advance(local, &mut self.desk) == Progress::UnderWay,
             });
+            self.desk.wake.rest(requests);
             self.start_convoys(local);
         }
     }
@@ -418,14 +414,6 @@ impl Coordinator {
 }
 
 impl Desk {
-    fn note_due(&mut self, due: &mut Time, progress: Progress) -> Progress {
-        if let Some(at) = self.write_wake.take() {
-            *due = at;
-            self.wake.by(at);
-        }
-        progress
-    }
-
     /// A write's time runs while it waits for a read, so its wait for silent members must too.
     fn prepare_for_delayed_writes(&mut self, local: &mut Local) {
         let waiting = self.looks.waiting_writers() + self.size_checks.waiting_writers();

@@ -19,8 +19,9 @@ use super::{Desk, Progress, Unwanted};
 use crate::local::Local;
 use crate::message::Id;
 use crate::serve::{
-    self, Done, Errand, Grant, Handover, Holder, Number, Offer, Outcome, Save, Tag, Voter,
+    self, Done, Due, Errand, Grant, Handover, Holder, Number, Offer, Outcome, Save, Tag, Voter,
 };
+use crate::timing::serve::PATIENCE;
 use crate::timing::write::REFUSE_AFTER;
 use crate::{InTurn, Laggards, Refusal, Reply, Saved, Ticket, Time, tally};
 
@@ -29,8 +30,8 @@ pub(super) struct Writing {
     errand: Errand,
     /// Once every writer has its dots, with the size of the delta.
     save: Option<(Save, usize)>,
-    /// The most copies that a home has told of.
-    confirmed: usize,
+    /// The most copies that a stranded home has told of.
+    confirmed: Option<usize>,
     /// Those that were known as it began, if all were and it needs a report. One may let go between the replicas' reports and the answer.
     holders: Option<Vec<Holder>>,
 }
@@ -48,7 +49,7 @@ impl Writing {
             convoy,
             errand,
             save: None,
-            confirmed: 0,
+            confirmed: None,
         }
     }
 
@@ -109,7 +110,7 @@ impl Writing {
                 compare_rings(local, home);
             }
             serve::Reply::Stranded { copies, is_cut_off } => {
-                self.confirmed = self.confirmed.max(copies);
+                self.confirmed = self.confirmed.max(Some(copies));
                 self.errand.stranded(home, tag, is_cut_off);
             }
             // A node has room for all its own writes, so the delta is malformed.
@@ -149,7 +150,7 @@ impl Writing {
             };
             let bytes = waiting().map(Writer::bytes_wanted).sum();
 
-            (self.errand).number(&mut local.turn(), &mut desk.write_wake, only, bytes, ask);
+            (self.errand).number(&mut local.turn(), &mut desk.wake, only, bytes, ask);
         } else {
             if let Some((_, basis)) = riders[0].turn.as_ref().filter(|_| self.save.is_none()) {
                 recount::tell_of_read(local, &basis.0.reading);
@@ -172,7 +173,7 @@ impl Writing {
                     bytes,
                 )
             });
-            (self.errand).save(&mut local.turn(), &mut desk.write_wake, *bytes, save);
+            (self.errand).save(&mut local.turn(), &mut desk.wake, *bytes, save);
         }
 
         let age = local.now - *since;
@@ -185,6 +186,18 @@ impl Writing {
             return Progress::UnderWay;
         }
         self.refuse(local, desk)
+    }
+
+    /// Call after each look. While this node is its home and has no complaint, only its shipment need follow other nodes.
+    pub fn due(&self, local: &Local, desk: &Desk) -> Due {
+        let (errand, mut due) = (&self.errand, desk.wake.end_look());
+        due.ignores_news = self.save.is_some()
+            && self.confirmed.is_none()
+            && local.now - self.convoy.since < PATIENCE
+            && errand.has_left()
+            && errand.has_been_only_to(local.me)
+            && !(errand.is_before_turn() || errand.is_turned_down());
+        due
     }
 
     /// Keeps the write back while turns pass to another keeper. `None` if it may go on.
@@ -225,7 +238,7 @@ impl Writing {
             }
         };
         Errand::prepare(&mut local.turn(), &route.key, route.w, self.convoy.since);
-        desk.write_wake.by(until);
+        desk.wake.by(until);
         Some(Progress::UnderWay)
     }
 
@@ -240,7 +253,7 @@ impl Writing {
 
     fn refuse(&mut self, local: &mut Local, desk: &mut Desk) -> Progress {
         let refusal = Refusal::Unconfirmed {
-            confirmed: self.confirmed,
+            confirmed: self.confirmed.unwrap_or(0),
             w: self.convoy.route.w,
         };
         for writer in &self.convoy.riders {
@@ -265,7 +278,7 @@ impl Writing {
                 && local.may_yet_answer(owners[0])
                 && !self.errand.is_turned_down()
             {
-                desk.write_wake.by(deadline);
+                desk.wake.by(deadline);
                 return Some(owners[0]);
             }
             self.errand.end(&mut local.peers, None, false);

@@ -55,7 +55,7 @@ pub(crate) use self::replica::Seat;
 use self::reverts::Reverts;
 pub(crate) use self::shipping::{Places, Remark, SharedDelta, Shipment, Terms, Word};
 pub(crate) use self::turn::Turn;
-pub(crate) use self::wake::Wake;
+pub(crate) use self::wake::{Due, Wake};
 use crate::message::Id;
 use crate::{Level, Time};
 

@@ -155,3 +155,30 @@ fn a_convoy_takes_no_more_than_a_message_and_an_allocation_can_hold() {
     assert_eq!(cluster.shows(a, &cart("k")), "12000000000 mug");
     assert!(largest.get() < 2 << 20);
 }
+
+/// Each comes in a turn of its own, and the witness answers within a millisecond.
+#[test]
+fn a_busy_entrys_writes_share_steps_and_shipments() {
+    const WRITES: usize = 400;
+    let (mut cluster, owners) = nine(&cart("k"));
+    let entry = owners[0];
+    let keys = (0..).map(|number| cart(&format!("k{number}")));
+    let keys = keys.filter(|it| cluster.owners(it) == cluster.owners(&cart("k")));
+    let keys = Vec::from_iter(keys.take(WRITES));
+    let shipments = cluster.count(move |it| it.to == owners[1] && it.carries_write());
+    let mut writes = Vec::new();
+    for key in &keys {
+        writes.push(cluster.begin(entry, key, add("mug", 1)));
+        cluster.run_for(millis(1) / 2);
+    }
+    for write in writes {
+        assert!(matches!(cluster.wait(write), Outcome::Saved { .. }));
+    }
+    let steps = cluster.counters().get("witness_steps") as usize;
+    let shipments = shipments.get();
+    assert!(
+        steps.max(shipments) < WRITES / 4,
+        "{WRITES} writes took {steps} steps and {shipments} shipments"
+    );
+    cluster.finish();
+}

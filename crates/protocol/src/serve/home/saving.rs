@@ -11,7 +11,7 @@ use super::offers::Asker;
 use super::shipment::{Shared, Shipment};
 use super::write::{self, Rider, Write};
 use crate::message::Id;
-use crate::serve::{Outcome, Peers, Quorum, Reply, Save, Tag, Turn, Word};
+use crate::serve::{Due, Outcome, Peers, Quorum, Reply, Save, Tag, Turn, Word};
 use crate::{Map, Time};
 
 /// Further entries are told to go elsewhere.
@@ -24,7 +24,7 @@ const MAX_RIDERS: usize = 64;
 pub(in crate::serve) struct Saving {
     /// Those that have come in this turn.
     arrived: Vec<(Asker, Box<Save>)>,
-    shipments: Map<Id, Box<Shipment>>,
+    shipments: Map<Id, (Due, Box<Shipment>)>,
     /// Of all their loads.
     writes: usize,
     bytes: usize,
@@ -118,7 +118,7 @@ impl Saving {
         let id = shipment.waiter().id;
         self.writes += shipment.writes().len();
         self.bytes += shipment.bytes();
-        self.shipments.insert(id, shipment.into());
+        self.shipments.insert(id, (Due::default(), shipment.into()));
         self.go_on(turn, id);
     }
 
@@ -139,8 +139,10 @@ impl Saving {
     pub fn advance(&mut self, turn: &mut Turn, numbering: &mut Numbering, is_reviewing: bool) {
         self.shared.keys.sequels.forget(turn.now);
         if self.shared.wake.is_due(turn.now, is_reviewing) {
-            let mut all = Vec::from_iter(self.shipments.values().map(|it| it.waiter()));
-            self.shared.wake.rest(all.len());
+            let wake = &mut self.shared.wake;
+            let due = self.shipments.values().filter(|it| !wake.passes_over(it.0));
+            let mut all = Vec::from_iter(due.map(|(_, it)| it.waiter()));
+            wake.rest(self.shipments.len());
             all.sort_unstable();
             self.shared.probed = Some(Default::default());
             all.into_iter().for_each(|it| self.go_on(turn, it.id));
@@ -162,11 +164,14 @@ impl Saving {
         id: Id,
         event: impl FnOnce(&mut Shipment, &mut Turn, &mut Shared),
     ) {
-        let Some(shipment) = self.shipments.get_mut(&id) else {
+        let Some((due, shipment)) = self.shipments.get_mut(&id) else {
             return;
         };
+        self.shared.wake.begin_look();
         event(shipment, turn, &mut self.shared);
-        if !shipment.advance(turn, &mut self.shared) {
+        if shipment.advance(turn, &mut self.shared) {
+            *due = self.shared.wake.end_look();
+        } else {
             self.writes -= shipment.writes().len();
             self.bytes -= shipment.bytes();
             self.shipments.remove(&id);
@@ -199,11 +204,11 @@ impl Saving {
         now: Time,
         steady_now: Time,
     ) -> impl Iterator<Item = (&Key, Duration)> {
-        (self.shipments.values()).flat_map(move |it| it.awaiting_leases(now, steady_now))
+        (self.shipments.values()).flat_map(move |(_, it)| it.awaiting_leases(now, steady_now))
     }
 
     pub fn writes_to(&self, partition: Partition) -> impl Iterator<Item = Id> {
-        let writes = self.shipments.values().flat_map(|it| it.writes());
+        let writes = self.shipments.values().flat_map(|(_, it)| it.writes());
         let writes = writes.filter(move |it| it.partition == partition);
         writes.flat_map(Write::waiting).map(|(_, tag)| tag.id)
     }
