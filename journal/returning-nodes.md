@@ -16,7 +16,9 @@ After a restart, at 5,000 operations a second a node, the first 2 s had a read p
 - It planned its catching up four times a second, for 35 ms each time.
 - With clients it was strained, and fell to the floor. That is about 1,400 rows a second, and a minute's outage at the target leaves it some 73,000 to fetch.
 
-That last sum is also why a heal had not ended after 39 s. A puller also took a strained source for a strain of its own, and told its own pullers so. After a heal each end pulls from the other, so both could stay at the floor.
+On an idle machine at the target, the restarted data center's read p99 was 64 to 98 ms for the 16 to 18 s until it voted, after an outage of 16 s. Then it was 27 to 40.
+
+That sum is also why a heal had not ended after 39 s. A puller also took a strained source for a strain of its own, and told its own pullers so. After a heal each end pulls from the other, so both could stay at the floor.
 
 ## Options
 
@@ -27,6 +29,7 @@ That last sum is also why a heal had not ended after 39 s. A puller also took a 
 | A source with no receipts' values sends rows as they are stored | Decoding was 0.8 of the 1.3% that a source spent on rows. A row now costs it about 4 µs, and its puller 15 |
 | A pull remembers 229,000 fetched rows, not 16,384 | Not measured. Each further listing of such a row was a request |
 | A busy node rests 0.2 ms for each partition between plans | By arithmetic, 2.5% of its time in place of 14% |
+| Short pulls go before long ones. Sources had gone in the order of their ids, and the first took all the credit | At a heal three nodes ended 0 to 4 pulls in 2 s, against 12 before it. In a story, one row waited for another source's whole page, and now does not |
 | Pulls get 2% of a node that has no idle time | Not measured. At the floor they had about 7% |
 
 **When to stay closed.** Only while other nodes are plainly serving the clients, which the node sees from the writes that it is sent: 500 a second. Finding that out delays every restart by 0.3 s.

@@ -327,7 +327,10 @@ impl Repair {
         }
         self.grow_trees(turn);
         let most_scanned = turn.store.rows_scanned() + MAX_SCANNED;
-        for (&id, peer) in &mut self.peers {
+        // A long pull would take all the credit, while confirmations and backers wait for the short ones.
+        let mut peers = SmallVec::<[_; 16]>::from_iter(&mut self.peers);
+        peers.sort_by_key(|(_, it)| it.puller.is_far_behind());
+        for (&id, peer) in peers {
             peer.answer(turn, most_scanned);
             peer.puller.advance(turn, &mut peer.line, &mut self.claims);
             let is_working =

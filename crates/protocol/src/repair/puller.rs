@@ -71,6 +71,10 @@ impl Puller {
         self.round.as_ref().is_some_and(|it| it.has_found_rows)
     }
 
+    pub fn is_far_behind(&self) -> bool {
+        self.round.as_ref().is_some_and(Round::is_far_behind)
+    }
+
     pub fn loads(&mut self) -> impl Iterator<Item = &mut Load> {
         let of_page = self.round.as_mut().and_then(Round::fetches);
         let of_straggler = self.straggler.as_mut().map(|it| &mut it.fetches);

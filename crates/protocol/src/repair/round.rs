@@ -140,6 +140,11 @@ impl Round {
         }
     }
 
+    /// Whether it has taken more than a page.
+    pub fn is_far_behind(&self) -> bool {
+        self.is_behind || self.goal.is_some()
+    }
+
     /// No cursor is to pass the present page.
     pub fn give_up(&mut self) {
         (self.by_log, self.to_list) = Default::default();

@@ -142,3 +142,47 @@ fn reads_do_not_wait_for_owners_that_come_back_later_than_their_data_centers() {
     assert_eq!(cluster.shows(c, &key), "1 mug");
     cluster.finish();
 }
+
+/// Confirmations between owners, and the backers of holders, wait for such pulls.
+#[test]
+fn a_short_pull_does_not_wait_for_a_long_one_from_another_source() {
+    for (long, short, puller) in [(0, 1, 2), (1, 0, 2)] {
+        let mut shape = Shape {
+            nodes_per_dc: 1,
+            audit: false,
+            ..Shape::default()
+        };
+        shape.pacing.floor_bytes_per_second = 32 << 10;
+        shape.pacing.ceiling_bytes_per_second = 32 << 10;
+        let mut cluster = Cluster::settled(shape, 0);
+        let alone = || cartwheel_checker::Write {
+            w: 1,
+            ..add(&"mug".repeat(100), 1)
+        };
+        cluster.run_for(seconds(3));
+        (0..2).for_each(|it| _ = cluster.isolate(&[it]));
+        cluster.run_for(seconds(5));
+        for number in 0..6000 {
+            cluster.begin(long, &cart(&number.to_string()), alone());
+            cluster.run_for(millis(1));
+        }
+        cluster.save(short, &cart("k"), alone());
+        cluster.run_for(seconds(3));
+        cluster.mend_all();
+        cluster.cut(&[long], &[short]);
+        cluster.cut(&[short], &[long]);
+        let apart = [
+            cluster.cut(&[short], &[puller]),
+            cluster.cut(&[puller], &[short]),
+        ];
+        let fetched = |it: &Cluster| it.node(puller).unwrap().counters().rows_fetched;
+        assert!(cluster.run_until(seconds(20), |it| fetched(it) > 0));
+        apart.into_iter().for_each(|it| cluster.mend(it));
+        cluster.run_for(seconds(8));
+        assert!(
+            fetched(&cluster) < 2000,
+            "the long one's first page is over"
+        );
+        assert!(!cluster.stored(puller, &cart("k")).is_empty());
+    }
+}
