@@ -169,9 +169,13 @@ impl Row {
     /// Merges the runs, with their labels and stamps.
     fn merge_dots(&mut self, other: &Self) -> Reach {
         let (states, new_labels) = self.labels.include(&other.labels);
-        if !new_labels.is_empty() {
-            for run in self.runs.iter_mut().filter(|it| it.state != DEAD) {
-                run.state += new_labels.partition_point(|it| *it <= run.state) as State;
+        match new_labels[..] {
+            [] => {}
+            [only] => (self.runs.iter_mut()).for_each(|it| it.state = it.state.saturating_add((only <= it.state).into())),
+            ref all => {
+                for run in self.runs.iter_mut().filter(|it| it.state != DEAD) {
+                    run.state += all.partition_point(|it| *it <= run.state) as State;
+                }
             }
         }
         // Only a dot that was issued twice can be live in one field and superseded in an earlier one.
