@@ -38,4 +38,4 @@ would have to tell each reader. Rows grow as before.
 
 A hot cart that is starved still grows. At 5,000 writes a second on three shared cores, nine nodes ended with a context of 1,185 bytes after pauses and a cut, and 2,650 after three overloads, from 916.
 Thirty nodes on those cores were overloaded throughout. Reads took over 3 s, the row passed 8 KiB while writes were in flight, and the context ended at 5,846 bytes. That was not traced.
-One untried guess: an issuer sorts a batch's adds by quantity, so one entry's dots lie in several runs of each lane, and each is a gap until its delta comes.
+[Unused dots](hot-rows.md) were later found to be most of such growth. Another guess: an issuer sorts a batch's adds by quantity, so one entry's dots lie in several runs of each lane, and each is a gap until its delta comes.

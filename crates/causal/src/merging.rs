@@ -171,7 +171,8 @@ impl Row {
         let (states, new_labels) = self.labels.include(&other.labels);
         match new_labels[..] {
             [] => {}
-            [only] => (self.runs.iter_mut()).for_each(|it| it.state = it.state.saturating_add((only <= it.state).into())),
+            [only] => (self.runs.iter_mut())
+                .for_each(|it| it.state = it.state.saturating_add((only <= it.state).into())),
             ref all => {
                 for run in self.runs.iter_mut().filter(|it| it.state != DEAD) {
                     run.state += all.partition_point(|it| *it <= run.state) as State;

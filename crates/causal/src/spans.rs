@@ -70,6 +70,13 @@ pub(crate) fn push<T: Entry>(list: &mut Vec<T>, span: Span, value: T::Value) {
 
 pub(crate) fn edit<T: Entry>(list: &mut Vec<T>, edits: &[(Span, Option<T::Value>)]) {
     if edits.len() <= FEW_EDITS {
+        // An allocator takes longer to move a block than to give one and take another back.
+        if !edits.is_empty()
+            && list.len() == list.capacity()
+            && edits.iter().any(|it| it.1.is_some())
+        {
+            *list = with_room(list, list.len() / 2 + 2);
+        }
         return (edits.iter().rev()).for_each(|(span, value)| set(list, *span, *value));
     }
     let mut edited = Vec::with_capacity(list.len() + edits.len());
