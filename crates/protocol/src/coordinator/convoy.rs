@@ -16,12 +16,12 @@ use crate::time::millis;
 use crate::timing::write::{ANSWER_WITHIN, LONGEST_GATHERING};
 use crate::{Map, Time};
 
-/// An entry is busy with about so many writes in hand.
-const BUSY_WRITES: usize = 16;
-const DEPARTURES_IN_A_ROUND_TRIP: u32 = 5;
-/// The timer that ends a pause is no finer.
+/// The pause between departures grows with the writes that an entry has in hand, within a share of the longest round trip.
+const PAUSE_PER_WRITE: Duration = Duration::from_micros(125);
+const DEPARTURES_IN_A_ROUND_TRIP: u32 = 3;
+const LONGEST_PAUSE: Duration = millis(8);
+/// No shorter one is made, since the timer that ends it is no finer.
 const SHORTEST_PAUSE: Duration = millis(2);
-const LONGEST_PAUSE: Duration = millis(4);
 
 /// With fewer than this under way a key's next convoy takes the next departure, as nearly all do.
 const FREE_CONVOYS: u32 = 4;
@@ -156,9 +156,11 @@ impl Convoys {
         };
         self.leaving.extend(self.gathering.extract_if(.., leaves));
         let in_hand = self.traffic.len() + self.passengers - self.leaving.len();
-        let pause = self.round_trip / DEPARTURES_IN_A_ROUND_TRIP;
-        if in_hand >= BUSY_WRITES && pause >= SHORTEST_PAUSE && kept < place {
-            self.next_departure = now + pause.min(LONGEST_PAUSE);
+        let pause = (PAUSE_PER_WRITE * in_hand as u32)
+            .min(self.round_trip / DEPARTURES_IN_A_ROUND_TRIP)
+            .min(LONGEST_PAUSE);
+        if pause >= SHORTEST_PAUSE && kept < place {
+            self.next_departure = now + pause;
         }
     }
 
