@@ -3,6 +3,7 @@
 //! - `records`: deadlines, and all else that expiry writes down, are assignments to reserved fields. So they replicate
 //!   like any other write. `writing`: what a client's write adds to them.
 //! - `stamping`: when a line was made, and which cart it joined. `amending`: what a write's replicas correct of that.
+//! - `vouching`: how a read lets a home renew a deadline in an outage.
 //! - `timeline`, `spell`: which lines the records hide at a given time, and how a read then shows the cart.
 //! - `calm`: the usual cart, which needs no timeline.
 //! - `signs`: what a write records that a deadline may have missed. `footing`: what is then left of that deadline.
@@ -32,6 +33,7 @@ mod tests;
 pub mod timeline;
 #[cfg(test)]
 mod twin_tests;
+mod vouching;
 mod writing;
 
 pub use amending::{Belief, Correction, Review, doubts, is_of_two_carts, outline, with_followers};
@@ -45,4 +47,5 @@ pub use signs::{after_a_login, dots_of_lines, flags, with_signs};
 pub use stamping::{Renewal, stamp_at_home, stamp_of_attempt, stamped};
 pub use steps::Tracing;
 pub use timeline::{falls_due, unexpired};
+pub use vouching::Vouching;
 pub use writing::{Moment, cleared, complete, delta, ends_first, prepare};

@@ -3,6 +3,7 @@
 //! An add may be overlapped: a read, or further adds, come between its first round and its amendment.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use cartwheel_causal::{Allocation, Change, Context, Lane, Plan, Row, Span, Taking, Timestamp};
 use fastrand::Rng;
@@ -12,13 +13,16 @@ use super::stamping::lines;
 use super::tests::context_of;
 use super::timeline::{Timeline, falls_due, times_due};
 use super::{
-    Belief, Calm, Clocks, Deadline, Moment, Review, Tracing, cleared, complete, delta, doubts,
-    ends_first, flags, outline, prepare, stamp_at_home, stamped, with_followers, with_signs,
+    Belief, Calm, Clocks, Deadline, Moment, Renewal, Review, Tracing, Vouching, cleared, complete,
+    delta, doubts, ends_first, flags, outline, prepare, stamp_at_home, stamped, with_followers,
+    with_signs,
 };
 
 const SEEDS: u64 = 2000;
 /// From this seed on, every removal is a checkout, which leaves its lines live and hides them.
 const FIRST_WITH_CHECKOUTS: u64 = 1 << 32;
+/// From this one on, a deadline is worked out by its home wherever a read vouches for that.
+const FIRST_WITH_VOUCHING: u64 = 1 << 33;
 const OWNERS: usize = 3;
 const NODES: usize = 5;
 const ALL: &[usize] = &[0, 1, 2, 3, 4];
@@ -40,6 +44,7 @@ struct World {
     /// These stay so, even if a checkout then turns up.
     shown_as_expired: Lines,
     checks_out: bool,
+    vouches: bool,
 
     log: Vec<String>,
 }
@@ -47,7 +52,8 @@ struct World {
 impl World {
     fn of(seed: u64) -> Self {
         Self {
-            checks_out: seed >= FIRST_WITH_CHECKOUTS,
+            checks_out: seed & FIRST_WITH_CHECKOUTS != 0,
+            vouches: seed >= FIRST_WITH_VOUCHING,
             ..Self::default()
         }
     }
@@ -67,6 +73,42 @@ impl World {
 
     /// Makes a write's first round.
     fn write(&mut self, nodes: Pair, context: Option<&Context>, changes: Vec<Change>) {
+        self.write_with(nodes, context, changes, None);
+    }
+
+    /// Gives a deadline, as `EXPIRE` does after this read.
+    fn give(&mut self, nodes: Pair, read: &Read, until: u64) {
+        let (home, now) = (&self.rows[nodes[0]], Timestamp(self.now));
+        let lifetime = Duration::from_millis(until.saturating_sub(self.now));
+        let stamp = stamp_at_home(home, &Row::default(), now, is_degraded(nodes));
+        if self.vouches
+            && let Some(vouching) = Vouching::of(&read.shown, &read.moment, lifetime)
+            && let Some(mut renewal) = Renewal::of(home, stamp, lifetime, false, true)
+        {
+            renewal.list_traces(home);
+            vouching.apply(&mut renewal);
+            self.log.push("vouched for".into());
+            if !self.write_with(nodes, None, vec![renewal.assigning()], Some(&renewal)) {
+                return;
+            }
+            self.amend(&mut Rng::with_seed(0));
+            let mut read = self.read(nodes);
+            read.moment.may_lack_the_cart = is_degraded(nodes);
+            let change = read.moment.assigning(Deadline::At(Timestamp(until)));
+            return self.write(nodes, Some(&read.context), vec![change]);
+        }
+        let change = read.moment.assigning(Deadline::At(Timestamp(until)));
+        self.write(nodes, Some(&read.context), vec![change]);
+    }
+
+    /// Says whether the `renewal` needs a read after all.
+    fn write_with(
+        &mut self,
+        nodes: Pair,
+        context: Option<&Context>,
+        changes: Vec<Change>,
+        renewal: Option<&Renewal>,
+    ) -> bool {
         let (mut plan, now) = (Plan::of(changes), Timestamp(self.now));
         context.iter().for_each(|it| prepare(&mut plan, it));
         let spans = plan.needs().map(|need| {
@@ -82,6 +124,9 @@ impl World {
         let stamp = stamp_at_home(home, ends_first, now, is_degraded(nodes));
         let given = complete(&mut plan, context, &allocation, Some(stamp));
         let delta = with_signs(delta(&plan, context, now, &allocation), context);
+        let delta = renewal
+            .iter()
+            .fold(delta, |delta, it| delta.merge(&it.ending()));
         let delta = &stamped(delta, stamp, |_| true);
 
         let actor = Lane((nodes[0] as u64 + 1) << 12).actor();
@@ -97,7 +142,7 @@ impl World {
         let review = Review {
             delta: &delta.hiding_moves(),
             stamp: Some(stamp),
-            renewal: None,
+            renewal,
             given,
             ends_first,
             cleared: &context.map(|it| cleared(&plan, it)).unwrap_or_default(),
@@ -114,6 +159,7 @@ impl World {
         self.store(nodes, sent);
         let amended = stamped(delta.clone(), correction.stamp.unwrap_or(stamp), |_| true);
         (self.amendments).push((nodes, amended.merge(&correction.ended)));
+        correction.needs_a_read
     }
 
     fn amend(&mut self, random: &mut Rng) {
@@ -162,8 +208,7 @@ impl World {
         let until = self.begin(format_args!("expire {nodes:?} in {steps}")) + steps * STEP;
         let mut read = self.read(nodes);
         read.moment.may_lack_the_cart = is_degraded(nodes);
-        let change = read.moment.assigning(Deadline::At(Timestamp(until)));
-        self.write(nodes, Some(&read.context), vec![change]);
+        self.give(nodes, &read, until);
         (until, read)
     }
 
@@ -508,6 +553,22 @@ fn checkouts_are_to_deadlines_what_removals_are() {
     }
 }
 
+#[test]
+fn renewals_that_a_read_vouches_for_are_as_those_that_are_worked_out_from_it() {
+    for first in [0, FIRST_WITH_CHECKOUTS].map(|it| it + FIRST_WITH_VOUCHING) {
+        for seed in first..first + SEEDS / 2 {
+            against_redis(seed, Overlaps::None);
+            against_redis(seed, Overlaps::Repaired);
+            across_a_cut(seed);
+            through_any_nodes(seed);
+            split_against_redis(seed, false);
+            split_against_redis(seed, true);
+            split_with(seed, false, true, true);
+            edits_on_both_sides(seed, 18, None);
+        }
+    }
+}
+
 /// No deadline passes before the heal. With `any`, a request may reach any two nodes.
 fn split_against_redis(seed: u64, any: bool) {
     split_with(seed, any, false, false);
@@ -540,11 +601,7 @@ fn split_with(seed: u64, any: bool, is_one_sided: bool, is_exact: bool) {
                 world.begin(format_args!("expire {nodes:?} at {until}"));
                 let mut read = world.read(nodes);
                 read.moment.may_lack_the_cart = is_degraded(nodes);
-                world.write(
-                    nodes,
-                    Some(&read.context),
-                    vec![read.moment.assigning(Deadline::At(Timestamp(until)))],
-                );
+                world.give(nodes, &read, until);
                 redis.at(world.now).until = Some(until);
                 ends.push(until);
             }
@@ -725,8 +782,7 @@ impl World {
         self.begin(format_args!("expire {nodes:?}"));
         let mut read = self.read(nodes);
         read.moment.may_lack_the_cart = is_degraded(nodes);
-        let change = read.moment.assigning(Deadline::At(Timestamp(1000 * STEP)));
-        self.write(nodes, Some(&read.context), vec![change]);
+        self.give(nodes, &read, 1000 * STEP);
         self.spread(side);
     }
 

@@ -114,7 +114,14 @@ impl Renewal {
     const FRESH: Duration = Duration::from_millis(100);
 
     /// For a write with this stamp. There is none unless it simply lengthens the life of a cart, which the write may begin.
-    pub fn of(copy: &Row, stamp: Stamp, lifetime: Duration, makes_a_line: bool) -> Option<Self> {
+    /// One that `is_vouched_for` must be [completed](super::Vouching::apply).
+    pub fn of(
+        copy: &Row,
+        stamp: Stamp,
+        lifetime: Duration,
+        makes_a_line: bool,
+        is_vouched_for: bool,
+    ) -> Option<Self> {
         let (now, end) = (stamp.made, later(stamp.made, lifetime));
         let (mut since, mut old_end, mut running) = (now, None, Vec::new());
         for (dots, old) in Lifetime::all_in(copy) {
@@ -127,8 +134,10 @@ impl Renewal {
             running.push((dots, old));
         }
         let settled = settled(&copy.hiding_moves());
-        let listed = union(running.iter().map(|(_, it)| it.hidden.clone()));
-        if !listed.covers(&Sign::Flag.all_in(&settled)) {
+        let (flags, listed) = (Sign::Flag.all_in(&settled), || {
+            union(running.iter().map(|(_, it)| it.hidden.clone()))
+        });
+        if !is_vouched_for && !flags.is_empty() && !listed().covers(&flags) {
             // One copy does not show that most owners have the write which left that flag.
             return None;
         }

@@ -229,7 +229,7 @@ fn a_renewal_with_no_read_holds_while_a_line_from_just_before_it_is_left() {
     let hat = add_line(&Row::default(), 1, "hat");
     let cart = add_line(&hat, 100, "pen");
     let stamp = stamp_at_home(&cart, &Row::default(), Timestamp(105), false);
-    let renewal = Renewal::of(&cart, stamp, Duration::from_secs(1), false);
+    let renewal = Renewal::of(&cart, stamp, Duration::from_secs(1), false, false);
     let renewed = write(&cart, 105, |_| vec![renewal.unwrap().assigning()]);
     let row = renewed.merge(&hat.seen()).merge(&Sign::Flag.on(&hat));
     assert_eq!(items(&row, 1000), ["pen"]);

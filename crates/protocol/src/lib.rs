@@ -75,8 +75,8 @@ pub use cartwheel_causal::Timestamp;
 pub use coordinator::{Basis, InTurn};
 pub use counters::Counters;
 pub use expiry::{
-    Clocks, DEADLINE, Deadline, Evidence, Moment, RENEWAL_GRACE, falls_due, is_expiry_field,
-    may_have_expired, unexpired,
+    Clocks, DEADLINE, Deadline, Evidence, Moment, RENEWAL_GRACE, Vouching, falls_due,
+    is_expiry_field, may_have_expired, unexpired,
 };
 pub use gossip::{Ports, RollCall};
 pub use idempotency::carrying::Carried;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_causal::{Change, Context, PageCursor, Row, Timestamp};
-use cartwheel_expiry::Epitaph;
+use cartwheel_expiry::{Epitaph, Vouching};
 use cartwheel_ring::{Key, NodeId};
 use serde::Serialize;
 use smallvec::SmallVec;
@@ -140,6 +140,8 @@ pub struct Write {
     pub carried: Carried,
     /// Gives the cart a deadline so long after the write, with no read. It must have no context and no idempotency key, and may have no changes.
     pub lifetime: Option<Duration>,
+    /// From a read that has been made for that lifetime after all. A split or a rejoin is then no reason to refuse it.
+    pub vouching: Option<Box<Vouching>>,
     /// The same for any write to a cart that has no `lifetime` or `turn`, from a read that the node makes.
     /// No node stores the changes without it, and a retry of the write gives no other.
     pub expires_in: Option<Duration>,
@@ -166,6 +168,7 @@ impl Write {
             carried: Carried::default(),
             empties: false,
             lifetime: None,
+            vouching: None,
             expires_in: None,
             is_still_wanted: None,
             timestamp: Timestamp::default(),

@@ -1,5 +1,5 @@
 //! Positive `HINCRBY`s, which are written without a read, and answered from what the replicas report. So are the plain
-//! `EXPIRE`s beside them, if the key's home finds that they only lengthen its life.
+//! `EXPIRE`s beside them, if the key's home finds that they only lengthen its life. In a split or a rejoin a read must vouch for that too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use std::time::Duration;
 use cartwheel_causal::{Change, Field, Row};
 use cartwheel_commands::{Answer, Command, Job, Reply};
 use cartwheel_expiry::timeline::Timeline;
-use cartwheel_protocol::{Read, Refusal, Renewed, Request, Saved, Write};
+use cartwheel_protocol::{Read, Refusal, Renewed, Request, Saved, Vouching, Write};
 use cartwheel_ring::Key;
 use foldhash::HashMap;
 
@@ -16,6 +16,14 @@ use super::attempt::{Attempt, Ran};
 use super::execution::{Execution, Snapshot};
 use crate::store::{self, Failure};
 
+/// Why a job must be an edit after all.
+#[derive(PartialEq, Eq)]
+pub enum Undecided {
+    NothingWritten,
+    /// Its only change has been saved, and an earlier read lacks that.
+    RenewedInDoubt,
+}
+
 /// Saves a job's `adds` as one write. If its home foresees that one finds no number, or overflows, none is saved and there are no answers: only a
 /// read can tell which of them fit. The same goes for a `lifetime` that needs a read.
 pub async fn save(
@@ -23,18 +31,23 @@ pub async fn save(
     key: &Key,
     job: &Job,
     (adds, lifetime): (Vec<Change>, Option<Duration>),
-) -> Result<Option<Ran>, Failure> {
+    vouching: Option<Box<Vouching>>,
+) -> Result<Result<Ran, Undecided>, Failure> {
     let (client, own_writes) = (
         execution.environment.client,
         &execution.environment.own_writes,
     );
     client.ensure_nothing_dropped()?;
-    if lifetime.is_some() && (own_writes.may_be_ahead(key) || !client.presence.is_certain()) {
-        return Ok(None);
+    let is_blind = vouching.is_none();
+    if lifetime.is_some()
+        && ((is_blind && own_writes.may_be_ahead(key)) || !client.presence.is_certain())
+    {
+        return Ok(Err(Undecided::NothingWritten));
     }
     let only_renews = adds.is_empty() && lifetime.is_some();
     let write = Request::Write(Box::new(Write {
         lifetime,
+        vouching,
         is_still_wanted: lifetime.map(|_| client.while_open()),
         ..adding(key.clone(), adds)
     }));
@@ -46,19 +59,19 @@ pub async fn save(
             | Refusal::NeedsARead
             | Refusal::Unwanted,
         )) => {
-            return Ok(None);
+            return Ok(Err(Undecided::NothingWritten));
         }
         outcome => outcome?,
     };
     let is_in_doubt = saved.renewed == Some(Renewed::InDoubt);
-    if only_renews && (is_in_doubt || saved.degraded) {
-        return Ok(None);
+    if only_renews && (is_in_doubt || (is_blind && saved.degraded)) {
+        return Ok(Err(Undecided::RenewedInDoubt));
     }
     if !only_renews && may_have_expired(&saved) {
         learn_what_is_left(execution, key.clone(), &mut saved).await;
     }
     let answers = answers(job, &saved);
-    Ok(Some(Ran {
+    Ok(Ok(Ran {
         is_renewed_late: saved.renewed == Some(Renewed::Late)
             || (is_in_doubt
                 && !Box::pin(renew_from_a_read(execution, key, job, &answers[0])).await),

@@ -2,19 +2,19 @@
 
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::atomic::AtomicUsize;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use cartwheel_commands::{
     Answer, Basis, Command, Footing, Interpreter, Job, Kind, Outcome, Reply, ReplyTooLarge, Run,
 };
 use cartwheel_protocol::{
-    self as node, Edit, Found, InTurn, Read, Refusal, Request, Source, Write,
+    self as node, Edit, Found, InTurn, Read, Refusal, Request, Source, Vouching, Write,
 };
 use cartwheel_ring::Key;
 use cartwheel_runtime::clock;
 use tokio::task::yield_now;
 
-use super::adds;
+use super::adds::{self, Undecided};
 use super::execution::{Environment, Execution, Snapshot};
 use super::freshness::{self, Freshness};
 use super::holds::Holds;
@@ -190,19 +190,57 @@ impl<'a> Attempt<'a> {
     }
 
     pub async fn run(self) -> Result<Ran, Halt> {
-        if let Some(adds) = self.job.as_adds().filter(|_| self.guard.is_none()) {
-            let saved = adds::save(self.execution, self.key, self.job, adds).await;
-            if let Some(ran) = saved.map_err(|failure| self.halt(failure))? {
-                return Ok(ran);
+        let Some(adds) = self.job.as_adds().filter(|_| self.guard.is_none()) else {
+            return self.edit().await;
+        };
+        let lifetime = adds.1;
+        let saved = adds::save(self.execution, self.key, self.job, adds, None).await;
+        match saved.map_err(|failure| self.halt(failure))? {
+            Ok(ran) => Ok(ran),
+            Err(why) => match lifetime.filter(|_| why == Undecided::NothingWritten) {
+                Some(lifetime) => Box::pin(self.renew_after_a_read(lifetime)).await,
+                None => self.edit().await,
+            },
+        }
+    }
+
+    /// Adds and renewals need not hold their key, if a read shows that they only lengthen its life.
+    async fn renew_after_a_read(self, lifetime: Duration) -> Result<Ran, Halt> {
+        let (began, snapshot) = (Instant::now(), self.read_in_order(None).await?);
+        let found = &snapshot.found;
+        let vouching = Vouching::of(&found.decoded, &found.moment, lifetime)
+            .filter(|_| found.source == Source::FitCopy && !found.passed_over_an_owner);
+        let Some((vouching, adds)) = vouching.zip(self.job.as_adds()) else {
+            return self.edit_from(Some(snapshot), began).await;
+        };
+        // An add may read again, and no request waits for memory while it holds some.
+        let kept = adds.0.is_empty().then_some(snapshot);
+        let saved = adds::save(
+            self.execution,
+            self.key,
+            self.job,
+            adds,
+            Some(vouching.into()),
+        )
+        .await;
+        match saved.map_err(|failure| self.halt(failure))? {
+            Ok(ran) => Ok(ran),
+            Err(why) => {
+                let kept = kept.filter(|_| why == Undecided::NothingWritten);
+                self.edit_from(kept, began).await
             }
         }
-        self.edit().await
     }
 
     /// Works the commands out from a read.
     pub async fn edit(self) -> Result<Ran, Halt> {
+        self.edit_from(None, Instant::now()).await
+    }
+
+    /// The first read may have been made already. It `began` then.
+    async fn edit_from(self, mut newer: Option<Snapshot>, mut began: Instant) -> Result<Ran, Halt> {
         // The read's memory is for the first reply too, so a reply that is larger asks for a larger read.
-        let (mut room, mut newer, mut began) = (None, None, Instant::now());
+        let mut room = None;
         let needs_its_turn = self.job.commands().iter().any(Command::needs_its_turn);
         let mut place = Place::new(match needs_its_turn || self.guard.is_some() {
             true => Need::Required,

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use cartwheel_causal::{Allocation, Context, Plan, Row, Stamp, Timestamp};
 
-use crate::expiry::{self, Given, RENEWAL_GRACE, Renewal, Review, is_expiry_field};
+use crate::expiry::{self, Given, RENEWAL_GRACE, Renewal, Review, Vouching, is_expiry_field};
 use crate::idempotency::KeyedRequest;
-use crate::serve::{Findings, Occasion, Stamped};
-use crate::{DEADLINE, Renewed, Time};
+use crate::serve::{Findings, Lifetime, Occasion, Stamped};
+use crate::{DEADLINE, Level, Renewed, Time};
 
 /// A moment at the entry, by its best guess at the time, and on the clock that counts pauses.
 #[derive(Clone, Copy, Default)]
@@ -28,6 +28,7 @@ pub(super) struct Stamping {
     occasion: Option<Occasion>,
     stamped: Option<Stamped>,
     given: Option<Given>,
+    vouching: Option<Box<Vouching>>,
     cleared: Row,
     empties: bool,
     is_reviewed: bool,
@@ -65,7 +66,7 @@ impl Stamping {
             cleared: context.map_or_else(Row::default, |it| expiry::cleared(plan, it)),
             occasion: Some(Occasion {
                 ends_first,
-                lifetime,
+                lifetime: lifetime.map_or(Lifetime::None, Lifetime::Blind),
             }),
             stamped: plan.stamp.map(|stamp| Stamped {
                 stamp,
@@ -75,6 +76,17 @@ impl Stamping {
             }),
             ..Self::default()
         }
+    }
+
+    /// Lets its home give it the lifetime even in an outage.
+    pub fn vouch(&mut self, vouching: Option<Box<Vouching>>, level: Level) {
+        if let Some(occasion) = self.occasion.as_mut().filter(|_| vouching.is_some())
+            && let Lifetime::Blind(lifetime) = occasion.lifetime
+            && level >= Level::V13
+        {
+            occasion.lifetime = Lifetime::VouchedFor(lifetime);
+        }
+        self.vouching = vouching;
     }
 
     /// A graft asks no home for dots, so which cart it joins is left to its merge's read, or else to its replicas and readers.
@@ -143,7 +155,8 @@ impl Stamping {
     ) {
         self.is_retry = offered.as_ref().is_some_and(|it| it.is_final);
         self.stamped = self.stamped.take().or(offered);
-        if let Some(renewal) = self.renewal() {
+        if let Some(renewal) = self.stamped.as_mut().and_then(|it| it.renewal.as_mut()) {
+            self.vouching.iter().for_each(|it| it.apply(renewal));
             plan.push(renewal.assigning());
         }
         self.given = expiry::complete(plan, context, allocation, self.stamp());
@@ -155,7 +168,7 @@ impl Stamping {
 
     /// Whether it renews a deadline on the word of its home's copy alone.
     pub fn needs_a_second(&self) -> bool {
-        !(self.is_reviewed || self.is_too_late)
+        !(self.is_reviewed || self.is_too_late || self.vouching.is_some())
             && self.renewal().is_some_and(|it| it.old_end.is_some())
     }
 

@@ -130,6 +130,7 @@ impl Writer {
             takes_turn,
             turn,
             lifetime,
+            vouching,
             expires_in,
             is_still_wanted,
             empties,
@@ -155,6 +156,7 @@ impl Writer {
         if key.space() == Space::Cart {
             stamping = Stamping::of(&mut plan, context.as_ref(), instant(local), lifetime);
             stamping.request = request;
+            stamping.vouch(vouching, local.settings.level);
             stamping.stamp_graft(&plan, empties);
         }
         let may_be_outdated = has_old_context && key.space() == Space::Cart;

@@ -38,8 +38,8 @@ pub(crate) use cartwheel_expiry::{
     stamped, with_followers, with_signs,
 };
 pub use cartwheel_expiry::{
-    Clocks, DEADLINE, Deadline, Evidence, Moment, falls_due, is_expiry_field, may_have_expired,
-    unexpired,
+    Clocks, DEADLINE, Deadline, Evidence, Moment, Vouching, falls_due, is_expiry_field,
+    may_have_expired, unexpired,
 };
 use cartwheel_expiry::{records, timeline};
 

@@ -264,8 +264,15 @@ pub(crate) struct Wanted {
 pub(crate) struct Occasion {
     /// The dots that it ends before it makes a line, as dead.
     pub ends_first: Row,
-    /// As [`Write::lifetime`](crate::Write::lifetime).
-    pub lifetime: Option<Duration>,
+    pub lifetime: Lifetime,
+}
+
+/// As [`Write::lifetime`](crate::Write::lifetime). Level 12 knows the first two, as an `Option`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Lifetime {
+    None,
+    Blind(Duration),
+    VouchedFor(Duration),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

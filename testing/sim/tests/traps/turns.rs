@@ -8,7 +8,7 @@ use std::ops::ControlFlow::Break;
 use cartwheel_causal::Field;
 use cartwheel_commands::{Basis, Command, Footing, Job, Kind, Run, Step, View, When};
 use cartwheel_protocol::{
-    Edit, Found, InTurn, Read, Refusal, Reply, Request, Time, Timestamp, Write,
+    Edit, Found, InTurn, Read, Refusal, Reply, Request, Time, Timestamp, Vouching, Write,
 };
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, SlowLink, cart, millis, seconds};
@@ -34,6 +34,8 @@ enum Order {
     Get(u8),
     Length,
 }
+
+const HOUR: std::time::Duration = std::time::Duration::from_hours(1);
 
 type Hash = BTreeMap<u8, u32>;
 
@@ -115,6 +117,7 @@ struct Call {
     /// What it answers if its write is saved.
     replies: Vec<String>,
     times_read: u8,
+    has_vouched: bool,
 }
 
 struct Shop {
@@ -146,6 +149,27 @@ impl Call {
             evidence: self.job().evidence(),
             ..Read::of(key)
         }))
+    }
+
+    /// Its write, if it is one add.
+    fn as_add(&self, key: &Key, renews: bool) -> Option<Write> {
+        let (adds, None) = self.job().as_adds().filter(|_| self.orders.len() == 1)? else {
+            return None;
+        };
+        Some(Write {
+            report: true,
+            takes_turn: true,
+            lifetime: renews.then_some(HOUR),
+            ..Write::of(key.clone(), Edit::Cart(adds))
+        })
+    }
+
+    /// The same with a renewal, the first time that a read can vouch for that.
+    fn vouched_for(&mut self, key: &Key, found: &Found) -> Option<Write> {
+        let add =
+            (self.as_add(key, true)).filter(|_| !std::mem::replace(&mut self.has_vouched, true))?;
+        let vouching = Some(Vouching::of(&found.decoded, &found.moment, HOUR)?.into());
+        Some(Write { vouching, ..add })
     }
 
     fn work_out(&mut self, number: usize, key: &Key, found: &Found) -> Option<Write> {
@@ -233,15 +257,11 @@ impl Shop {
             ended: None,
             replies: Vec::new(),
             times_read: 0,
+            has_vouched: false,
         };
-        let request = match call.job().as_adds().filter(|_| orders.len() == 1) {
-            Some((adds, None)) => Request::Write(Box::new(Write {
-                report: true,
-                takes_turn: true,
-                lifetime: self.renews.then_some(seconds(3600)),
-                ..Write::of(key, Edit::Cart(adds))
-            })),
-            _ => call.read(key),
+        let request = match call.as_add(&key, self.renews) {
+            Some(add) => Request::Write(add.into()),
+            None => call.read(key),
         };
         self.asked.insert(
             self.cluster.begin_unrecorded(host, request),
@@ -260,7 +280,11 @@ impl Shop {
                 let number = self.asked.remove(&ticket).unwrap();
                 let call = &mut self.calls[number];
                 let write = match (reply, &call.orders[..]) {
-                    (Reply::Found(found), _) => call.work_out(number, &self.key, &found),
+                    (Reply::Found(found), _) => (self
+                        .renews
+                        .then(|| call.vouched_for(&self.key, &found))
+                        .flatten())
+                    .or_else(|| call.work_out(number, &self.key, &found)),
                     (Reply::Saved(saved), [Add(_)]) if saved.known.is_none() && self.allows_nil => {
                         call.replies = Vec::new();
                         None

@@ -7,7 +7,7 @@ use cartwheel_causal::{Allocation, Row, STRING_FIELD, Stamp, Timestamp, is_item,
 use cartwheel_ring::Key;
 
 use crate::expiry::{self, Estimate, Renewal};
-use crate::serve::{Stamped, Standing, Turn, Wanted};
+use crate::serve::{Lifetime, Stamped, Standing, Turn, Wanted};
 
 /// Stamps the writes to one cart that are numbered together.
 pub(super) struct Stamper<'a> {
@@ -36,7 +36,11 @@ impl<'a> Stamper<'a> {
         let mut others = owners.iter().filter(|it| **it != turn.me);
         let is_in_touch =
             owners.len() == 1 || others.any(|it| turn.peers.link(*it) == Standing::Prompt);
-        let renews = writes.any(|it| it.occasion.iter().any(|it| it.lifetime.is_some()));
+        let renews = writes.any(|it| {
+            it.occasion
+                .iter()
+                .any(|it| matches!(it.lifetime, Lifetime::Blind(_)))
+        });
         let is_lone =
             expiry::has_a_lone_clock(turn.me, turn.agreement, turn.view, turn.peers, turn.now);
         Self {
@@ -78,8 +82,10 @@ impl<'a> Stamper<'a> {
             stamp.born = Some(born);
         }
         let renewal = match occasion.lifetime {
-            Some(lifetime) => Some(Box::new(self.renewal(write, stamp, lifetime)?)),
-            None => None,
+            Lifetime::Blind(_) if self.may_lack_the_cart || self.may_miss_a_write => return None,
+            Lifetime::Blind(lifetime) => Some(self.renewal(write, stamp, lifetime, false)?),
+            Lifetime::VouchedFor(lifetime) => Some(self.renewal(write, stamp, lifetime, true)?),
+            Lifetime::None => None,
         };
         Some(Stamped {
             stamp,
@@ -101,15 +107,21 @@ impl<'a> Stamper<'a> {
                 .any(|it| it.value_bytes > 0 || !self.copy.has_line(&it.field) || may_hide_lines())
     }
 
-    fn renewal(&self, write: &Wanted, stamp: Stamp, lifetime: Duration) -> Option<Renewal> {
-        if !self.now.is_sure || self.may_lack_the_cart || self.may_miss_a_write {
+    fn renewal(
+        &self,
+        write: &Wanted,
+        stamp: Stamp,
+        lifetime: Duration,
+        is_vouched_for: bool,
+    ) -> Option<Box<Renewal>> {
+        if !self.now.is_sure {
             return None;
         }
         let makes_a_line = write.needs.iter().any(|it| makes_a_key(&it.field));
-        let mut renewal = Renewal::of(self.copy, stamp, lifetime, makes_a_line)?;
+        let mut renewal = Renewal::of(self.copy, stamp, lifetime, makes_a_line, is_vouched_for)?;
         if self.are_removals_traced {
             renewal.list_traces(self.copy);
         }
-        Some(renewal)
+        Some(renewal.into())
     }
 }

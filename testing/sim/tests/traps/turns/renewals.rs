@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use cartwheel_protocol::{DEADLINE, StillWanted};
+use cartwheel_protocol::{DEADLINE, Deadline, StillWanted};
 
 use super::*;
 
@@ -17,6 +17,14 @@ impl Shop {
         self.run_for(millis(200));
     }
 
+    fn cut_off() -> Self {
+        let mut shop = Self::with_agreed_clocks();
+        shop.cluster.isolate(&shop.entries.clone());
+        (0..3).for_each(|entry| shop.send(entry, &[Set(0, 1)]));
+        shop.wait();
+        shop
+    }
+
     fn with_agreed_clocks() -> Self {
         let mut shop = Self::new();
         shop.run_for(seconds(2));
@@ -26,7 +34,34 @@ impl Shop {
 
 #[test]
 fn commands_that_race_with_renewals_get_the_replies_of_one_redis() {
-    let mut shop = Shop::with_agreed_clocks();
+    race_with_renewals(Shop::with_agreed_clocks(), 800);
+}
+
+#[test]
+fn so_they_do_on_a_side_that_is_cut_off() {
+    race_with_renewals(Shop::cut_off(), 400);
+}
+
+#[test]
+fn renewals_on_a_side_that_is_cut_off_wait_in_no_line_and_hold_after_the_heal() {
+    let mut shop = Shop::cut_off();
+    shop.turn_to("busy");
+    shop.send(0, &[Set(1, 1), Expire(60_000)]);
+    shop.wait();
+    shop.renews = true;
+    let overtaken = shop.cluster.counters().get("edits_overtaken");
+    (0..30).for_each(|call| shop.send(call % 3, &[Add(0)]));
+    shop.assert_one_redis();
+    assert_eq!(shop.cluster.counters().get("edits_overtaken"), overtaken);
+
+    crate::renewals::heal(&mut shop.cluster);
+    shop.run_for(seconds(60));
+    let deadline =
+        Deadline::of(&crate::merges::read(&mut shop.cluster, shop.entries[0], "busy").decoded);
+    assert!(matches!(deadline, Some(Deadline::At(_))), "{deadline:?}");
+}
+
+fn race_with_renewals(mut shop: Shop, least_renewals: u64) {
     for seed in 0..400 {
         shop.renew_an_idle_cart(&format!("k{seed}"));
         let mut rng = fastrand::Rng::with_seed(seed);
@@ -38,7 +73,7 @@ fn commands_that_race_with_renewals_get_the_replies_of_one_redis() {
         }
         assert!(shop.is_one_redis(), "seed {seed}: {:?}", shop.calls);
     }
-    assert!(shop.cluster.counters().get("renewals_without_reads") > 800);
+    assert!(shop.cluster.counters().get("renewals_without_reads") > least_renewals);
     assert_eq!(shop.cluster.counters().get("turns_lost"), 0);
 }
 
