@@ -125,7 +125,7 @@ impl Epitaph {
 fn took_lines_that_are_gone(spell: &Spell, end: Timestamp, row: &Row) -> bool {
     let lapses = || Lapse::all_in(row).map(|(_, it)| it);
     let earlier = lapses().filter(|it| it.time < end).map(|it| it.hidden);
-    let earlier = union(earlier.chain(spell.lifetimes().map(|it| it.hidden.clone())));
+    let earlier = union(earlier.chain(spell.lifetimes().map(|it| Row::clone(&it.hidden))));
     let taken = union(lapses().filter(|it| it.time == end).map(|it| it.hidden)).without(&earlier);
     taken.spans().any(|it| row.is_dead(it.first()))
         && !(spell.dots().zip(spell.lifetimes())).any(|(dots, it)| it.is_void(dots, row))

@@ -85,7 +85,11 @@ impl Lifetime {
     /// A string's deadline never is, since a login must end.
     pub fn is_void(&self, dots: Span, row: &Row) -> bool {
         let addenda = Addendum::all_in(row).filter(|(_, it)| it.deadline == dots.first());
-        let listed = || addenda.fold(self.hidden.clone(), |all, (_, it)| all.merge(&it.drops));
+        let listed = || {
+            addenda.fold(Row::clone(&self.hidden), |all, (_, it)| {
+                all.merge(&it.drops)
+            })
+        };
         (self.is_unsure() || self.has_missed(Sign::Flag, row))
             && !listed().covers(&Sign::Drop.all_in(row))
             && !row.has_line(STRING_FIELD)

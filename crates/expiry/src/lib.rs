@@ -19,6 +19,7 @@ mod footing;
 #[cfg(test)]
 mod model;
 mod old_rows;
+mod packed;
 #[cfg(test)]
 mod properties;
 mod readings;

@@ -116,7 +116,7 @@ fn sighting(value: &[u8]) -> Option<Sighting> {
 impl<'a> Old<'a> {
     fn of(row: &'a Row) -> Self {
         let values = |field| row.assignments(field).map(|(_, it)| it.value);
-        let pin = |value: &[u8]| postcard::from_bytes(value.strip_prefix(b"p")?).ok();
+        let pin = |value: &[u8]| postcard::from_bytes::<Row>(value.strip_prefix(b"p")?).ok();
         Self {
             row,
             sightings: values(SIGHTING).filter_map(sighting).collect(),

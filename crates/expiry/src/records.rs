@@ -11,9 +11,11 @@ use cartwheel_causal::{
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::Clocks;
 use super::footing::Footing;
+use super::packed::Packed;
 use super::stamping::BEFORE_STAMPS;
 
 pub(super) const DATING: &[u8] = b"\xffc";
@@ -166,6 +168,8 @@ pub trait Record: Serialize + DeserializeOwned {
     }
 }
 
+pub(super) type Births = SmallVec<[Timestamp; 2]>;
+
 /// "The cart lives without a break from `since` until `until`."
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Lifetime {
@@ -173,9 +177,9 @@ pub(super) struct Lifetime {
     pub since: Timestamp,
     pub until: Deadline,
     /// The dots that its writer was shown, or made. They were in the cart before the deadline whatever any clock says.
-    pub covered: Row,
+    pub covered: Packed,
     /// The dots that its writer knew to be hidden already, and the [signs](super::signs) and traces that are no news to it.
-    pub hidden: Row,
+    pub hidden: Packed,
     /// When it was given, if two clocks agreed on that.
     pub given: Option<Timestamp>,
     /// Clocks that agreed gave its write's timestamp, so a string with an earlier one was truly set earlier.
@@ -183,7 +187,7 @@ pub(super) struct Lifetime {
     /// This time had truly come when it was given, so it is also for carts that were born earlier out of its writer's sight.
     pub born_before: Timestamp,
     /// The births of the lines that its writer was shown. Up to release 0.3.0, only those from `born_before` on.
-    pub births: Vec<Timestamp>,
+    pub births: Births,
     pub footing: Footing,
     /// Which earlier version wrote it, if any did.
     #[serde(skip)]
@@ -201,12 +205,12 @@ impl Lifetime {
         Self {
             since: Timestamp(0),
             until,
-            covered: Row::default(),
-            hidden: Row::default(),
+            covered: Packed::default(),
+            hidden: Packed::default(),
             given: None,
             is_ordered: false,
             born_before: Timestamp(0),
-            births: Vec::new(),
+            births: Births::new(),
             footing: Footing::First,
             is_before_stamps: false,
             is_before_sightings: false,
@@ -216,7 +220,7 @@ impl Lifetime {
 
     /// Whether it was given to a cart that seemed empty, and so can only lengthen another.
     pub fn is_blank(&self) -> bool {
-        self.covered.is_empty() && self.births.is_empty()
+        self.births.is_empty() && self.covered.is_empty()
     }
 
     /// A write that was made by then was in time for it as its client meant it.
@@ -293,8 +297,8 @@ impl Record for Lifetime {
     const TAG: u8 = b'B';
 
     fn decode(value: &[u8]) -> Option<Self> {
-        let old = |until, covered: Row| Self {
-            births: Vec::from_iter((!covered.is_empty()).then_some(BEFORE_STAMPS)),
+        let old = |until, covered: Packed| Self {
+            births: Births::from_iter((!covered.is_empty()).then_some(BEFORE_STAMPS)),
             covered,
             is_before_stamps: true,
             ..Self::until(until)

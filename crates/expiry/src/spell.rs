@@ -1,6 +1,7 @@
 //! Deadlines that follow each other without a break.
 
 use cartwheel_causal::{Row, Span, Stamp, Timestamp};
+use smallvec::smallvec;
 
 use super::Deadline;
 use super::records::{Lapse, Lifetime, Record};
@@ -59,9 +60,9 @@ pub(super) fn spells_of(row: &Row) -> Vec<Spell> {
         if !lifetime.is_blank() && lifetime.is_void(dots, row) {
             spell.seen_in_vain = spell.seen_in_vain.merge(&lifetime.covered);
             let lapsed = union(Lapse::all_in(row).map(|(_, it)| it.hidden));
-            lifetime.covered = common(&lifetime.covered, &lapsed);
+            lifetime.covered = common(&lifetime.covered, &lapsed).into();
             // No cart has this birth. With none it would be blank, and never pass.
-            lifetime.births = vec![Timestamp(u64::MAX)];
+            lifetime.births = smallvec![Timestamp(u64::MAX)];
         } else if !lifetime.is_blank() {
             if !lifetime.is_orphan(dots, row, last_end) {
                 holds = true;
@@ -138,7 +139,7 @@ impl Spell {
     }
 
     pub fn covered(&self) -> Row {
-        union(self.lifetimes().map(|it| it.covered.clone()))
+        union(self.lifetimes().map(|it| &*it.covered))
     }
 
     /// The dots that its writers were told would live, whatever has become of their deadlines.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::readings::SKEW;
 use super::records::{
-    DATING, DEADLINE, LAPSE, Lifetime, Record, is_expiry_field, is_involved, later,
+    Births, DATING, DEADLINE, LAPSE, Lifetime, Record, is_expiry_field, is_involved, later,
 };
 use super::signs::settled;
 use super::steps::{Step, listed_traces};
@@ -135,13 +135,13 @@ impl Renewal {
         }
         let settled = settled(&copy.hiding_moves());
         let (flags, listed) = (Sign::Flag.all_in(&settled), || {
-            union(running.iter().map(|(_, it)| it.hidden.clone()))
+            union(running.iter().map(|(_, it)| &*it.hidden))
         });
         if !is_vouched_for && !flags.is_empty() && !listed().covers(&flags) {
             // One copy does not show that most owners have the write which left that flag.
             return None;
         }
-        let mut births = vec![stamp.born?];
+        let mut births = Births::from_slice(&[stamp.born?]);
         let mut has_a_line = makes_a_line;
         // Their stamps do not show that these came first.
         let mut youngest = Vec::new();
@@ -159,11 +159,11 @@ impl Renewal {
         (has_a_line && !has_datings && !copy.has_line(LAPSE)).then(|| Self {
             lifetime: Lifetime {
                 since,
-                covered: Row::killing(youngest),
+                covered: Row::killing(youngest).into(),
                 given: Some(now),
                 born_before: now,
                 births,
-                hidden: settled,
+                hidden: settled.into(),
                 ..Lifetime::until(Deadline::At(end.max(old_end.unwrap_or(end))))
             },
             replaced: (deadlines.seen().without(&deadlines.dead())).merge(&Step::dots_in(copy)),
@@ -174,7 +174,7 @@ impl Renewal {
 
     /// Lets steps uphold it. Every write that its home's `copy` lacks must have a trace, if it ends a line.
     pub fn list_traces(&mut self, copy: &Row) {
-        self.lifetime.hidden = self.lifetime.hidden.merge(&listed_traces(copy));
+        self.lifetime.hidden = self.lifetime.hidden.merge(&listed_traces(copy)).into();
     }
 
     /// Whether a delta's renewals must wait for a second owner, since its home's `copy` may lack a shorter deadline that has passed.

@@ -23,6 +23,7 @@ use cartwheel_causal::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::packed::Packed;
 use super::records::{DATING, DEADLINE, FIELDS, Lifetime, Record, is_involved, shown_expiries};
 use super::sequence;
 use super::signs::{dots_of_lines, ends_a_login};
@@ -40,16 +41,16 @@ const MOST_FIELDS: usize = 16;
 /// Each row is a set of dots.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Step {
-    ended: Row,
+    ended: Packed,
     /// One byte of the hash of each line that it ended, unless they are many or unknown. That is too little to tell a name by.
     fields: Option<Vec<u8>>,
     /// Some of those dots had twins.
     has_twins: bool,
-    left: Row,
+    left: Packed,
     /// The traces that came before it.
-    known: Row,
+    known: Packed,
     /// The deadlines that held until then.
-    held: Row,
+    held: Packed,
 }
 
 impl Record for Step {
@@ -105,8 +106,8 @@ impl<'a> Past<'a> {
         let live = Row::killing(live.map(|(dots, _)| dots));
         let points = self.steps.iter().filter(|it| it.1.held.has_seen(dots));
         let listed = listed.traces_of_removals();
-        (points.map(|it| (&it.1.known, None)))
-            .chain([(&listed, Some(&deadline.covered))])
+        (points.map(|it| (&*it.1.known, None)))
+            .chain([(&listed, Some(&*deadline.covered))])
             .any(|(known, witnesses)| self.has_had_a_line_since(known, witnesses, &live))
     }
 
@@ -118,7 +119,7 @@ impl<'a> Past<'a> {
             return false;
         }
         let (mut guarded, mut unguarded) = (Vec::<&Numbered>::new(), Vec::from_iter(later));
-        let ended_by = |steps: &[&Numbered]| union(steps.iter().map(|it| it.1.ended.clone()));
+        let ended_by = |steps: &[&Numbered]| union(steps.iter().map(|it| &*it.1.ended));
         loop {
             let mut sure = guarded.clone();
             sure.retain(|one| !unguarded.iter().any(|it| self.may_end_twins(one, it)));
@@ -153,7 +154,7 @@ impl<'a> Past<'a> {
             .iter()
             .filter(|it| one.known.has_seen(it.0.dots()));
         let is_no_news = || {
-            let earlier = union(earlier.map(|it| it.1.ended.clone()));
+            let earlier = union(earlier.map(|it| &*it.1.ended));
             !one.has_twins && earlier.merge(&one.ended).covers(&other.ended)
         };
         are_concurrent && share_a_field && !is_no_news()
@@ -200,10 +201,10 @@ impl Step {
         (!left.is_empty()).then(|| Self {
             fields: fields_of(&ended, copy),
             has_twins: copy.aliased_spans().any(|it| ended.has_seen_any(it)),
-            ended,
-            left: Row::killing(left.spans().take(MOST_RUNS_LEFT)),
-            known: copy.traces_of_removals(),
-            held: Row::killing(held.map(|it| it.0)),
+            ended: ended.into(),
+            left: Row::killing(left.spans().take(MOST_RUNS_LEFT)).into(),
+            known: copy.traces_of_removals().into(),
+            held: Row::killing(held.map(|it| it.0)).into(),
         })
     }
 
@@ -211,7 +212,7 @@ impl Step {
     fn repeating(mut self, copy: &Row, delta: &Row) -> Self {
         let again = delta.ended();
         for (_, earlier) in Self::all_in(copy).filter(|(_, it)| meet(&it.ended, &again)) {
-            self.ended = self.ended.merge(&common(&earlier.ended, &again));
+            self.ended = self.ended.merge(&common(&earlier.ended, &again)).into();
             self.has_twins |= earlier.has_twins;
             let fields = self
                 .fields
@@ -347,7 +348,7 @@ impl Tracing {
             let overflow = Past::of(copy).overflow(step.encode().len());
             added = Row::merge_all(&mut [added, step.at(trace.for_record()), overflow]);
         }
-        let ended = step.as_ref().map_or(ended, |it| it.ended.clone());
+        let ended = step.as_ref().map_or(ended, |it| Row::clone(&it.ended));
         Some((Self { trace, ended, step }, added))
     }
 

@@ -15,7 +15,7 @@
 //! A cart that is filled after it was emptied has a new birth. So it takes no deadline from before, even one that the removal
 //! did not see. A deadline that was given to a cart out of sight saw nothing, so it can lengthen a spell and takes no line by itself.
 
-use std::borrow::Cow;
+use std::borrow::{Borrow, Cow};
 use std::collections::BTreeSet;
 
 use cartwheel_causal::{Assignment, Dot, Row, STRING_FIELD, Span, Stamp, Taking, Timestamp};
@@ -168,7 +168,7 @@ impl<'a> Timeline<'a> {
         // A line whose writer could see no cart has joined the one that was there.
         let lapses = self.lapses.iter().filter(|(_, lapse)| lapse.time <= end);
         // A lapse also names what earlier spells took.
-        let earlier = || union(spell.lifetimes().map(|it| it.hidden.clone())).merge(&self.hidden);
+        let earlier = || union(spell.lifetimes().map(|it| &*it.hidden)).merge(&self.hidden);
         let had_lines = lapses
             .clone()
             .any(|(_, it)| it.time == end && !it.hidden.without(&earlier()).is_empty());
@@ -198,8 +198,8 @@ impl<'a> Timeline<'a> {
         }
         // What has been shown as expired stays so, unless that was by a stamp which had yet to be amended.
         let expired =
-            (spell.lifetimes().map(|it| &it.hidden)).chain(lapses.map(|(_, it)| &it.hidden));
-        let expired = union(expired.cloned()).without(&Row::killing(amended));
+            (spell.lifetimes().map(|it| &*it.hidden)).chain(lapses.map(|(_, it)| &it.hidden));
+        let expired = union(expired).without(&Row::killing(amended));
         let expired = expired.without(&signs::all_in(&expired));
 
         // A plain `SET` drops the deadline, also for a later string that was to keep it and could not see that `SET`.
@@ -541,8 +541,8 @@ pub(super) fn just_after(Timestamp(time): Timestamp) -> Timestamp {
     Timestamp(time.saturating_add(1))
 }
 
-pub(super) fn union(sets: impl Iterator<Item = Row>) -> Row {
-    Row::merge_all(&mut Vec::from_iter(sets.map(|set| set.dead())))
+pub(super) fn union(sets: impl Iterator<Item = impl Borrow<Row>>) -> Row {
+    Row::merge_all(&mut Vec::from_iter(sets.map(|set| set.borrow().dead())))
 }
 
 pub(super) fn common(a: &Row, b: &Row) -> Row {

@@ -60,14 +60,14 @@ impl Vouching {
         renewal.old_end = renewal.old_end.max(self.old_end);
         let own = &mut renewal.lifetime;
         own.since = own.since.min(self.since.unwrap_or(own.since));
-        own.covered = own.covered.merge(&self.youngest);
+        own.covered = own.covered.merge(&self.youngest).into();
         for born in &self.births {
             if !own.was_given_to(*born) {
                 own.births.push(*born);
             }
         }
         let unsettled = Sign::Flag.all_in(&own.hidden).without(&self.flags);
-        own.hidden = own.hidden.without(&unsettled);
+        own.hidden = own.hidden.without(&unsettled).into();
         if self.is_degraded {
             own.footing = Footing::FirstInAnOutage;
         }

@@ -183,12 +183,12 @@ impl Moment {
         };
         Lifetime {
             since: self.since.unwrap_or(now.max(after_lapse.unwrap_or(now))),
-            covered,
-            hidden,
+            covered: covered.into(),
+            hidden: hidden.into(),
             given: agreed.map(|clocks| clocks.latest),
             is_ordered: agreed.is_some(),
             born_before,
-            births,
+            births: births.into(),
             footing,
             ..Lifetime::until(deadline)
         }
@@ -288,7 +288,7 @@ pub fn complete(
     {
         lifetime.footing = Footing::First;
     }
-    lifetime.covered = left.merge(&made);
+    lifetime.covered = left.merge(&made).into();
     plan.push(lifetime.assigning());
     let (dots, _) = (records.assignments(DEADLINE)).find(|it| allocation.spans.contains(&it.0))?;
     Some(Given {
