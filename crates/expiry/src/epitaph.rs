@@ -78,11 +78,7 @@ impl Epitaph {
 
     /// What a stored copy must save as it changes, if such a sweep has left its mark. A clear would end that.
     pub fn of_an_old_sweep(copy: &Row) -> Option<Self> {
-        let has_mark = || {
-            copy.only_fields([DESTROYED].into_iter())
-                .last_field()
-                .is_some()
-        };
+        let has_mark = || !copy.dots_in(DESTROYED).is_empty();
         (is_involved(copy) && Self::saved_in(copy).is_none() && has_mark()).then_some(Self::UNKNOWN)
     }
 

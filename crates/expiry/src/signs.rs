@@ -115,8 +115,7 @@ pub(super) fn settled(row: &Row) -> Row {
     if flags.is_empty() && drops.is_empty() && !is_involved(row) {
         return Row::default();
     }
-    let deadlines = row.only_fields([DEADLINE].into_iter());
-    let drops = drops.merge(&Sign::Drop.on(&deadlines.seen().without(&deadlines.dead())));
+    let drops = drops.merge(&Sign::Drop.on(&row.dots_in(DEADLINE)));
     let drops = Sign::Drop.only_on(&drops, row, &Row::default());
     match flags.is_empty() {
         true => drops,

@@ -15,7 +15,7 @@ use super::records::{
 };
 use super::signs::settled;
 use super::steps::{Step, listed_traces};
-use super::timeline::{Timeline, union};
+use super::timeline::{Timeline, common, union};
 use super::{Calm, Deadline};
 
 /// The birth of the carts that were stored before there were stamps.
@@ -154,7 +154,6 @@ impl Renewal {
                 has_a_line = true;
             }
         }
-        let deadlines = copy.only_fields([DEADLINE].into_iter());
         let has_datings = (copy.assignments(DATING)).any(|it| !it.0.lane.holds_traces());
         (has_a_line && !has_datings && !copy.has_line(LAPSE)).then(|| Self {
             lifetime: Lifetime {
@@ -166,7 +165,7 @@ impl Renewal {
                 hidden: settled.into(),
                 ..Lifetime::until(Deadline::At(end.max(old_end.unwrap_or(end))))
             },
-            replaced: (deadlines.seen().without(&deadlines.dead())).merge(&Step::dots_in(copy)),
+            replaced: copy.dots_in(DEADLINE).merge(&Step::dots_in(copy)),
             running: Row::killing(running.iter().map(|(dots, _)| *dots)),
             old_end,
         })
@@ -186,8 +185,7 @@ impl Renewal {
 
     /// Whether `copy` has replaced all the deadlines that a delta renews, with one that had passed by then.
     pub fn is_too_late(copy: &Row, delta: &Row) -> bool {
-        let deadlines = delta.only_fields([DEADLINE].into_iter());
-        let replaced = deadlines.ended().without(&deadlines.dead());
+        let replaced = common(&delta.dots_in(DEADLINE), &delta.ended());
         let is_late =
             |own: Lifetime| Timeline::at(copy, own.born_before).last_end() >= Some(own.since);
         !replaced.is_empty()

@@ -380,7 +380,7 @@ fn lines_ended(copy: &Row, delta: &Row, is_a_request: bool) -> Option<Row> {
     };
     for row in [copy, delta] {
         if row.last_field() >= Some(STRING_FIELD) {
-            ended = ended.without(&row.only_fields(fields()).without(&row.dead()));
+            ended = fields().fold(ended, |rest, it| rest.without(&row.dots_in(it)));
         }
     }
     // Shadows with no trace might be listed, and hide those of an emptying that is out of sight.

@@ -344,10 +344,7 @@ impl<'a> Timeline<'a> {
     /// The spell whose deadline a read shows, which is the one that is to take any of its lines. Only the latest string shows.
     fn running(&self) -> Option<&Spell> {
         let spell = self.spells.last().filter(|it| it.state == State::Running)?;
-        let (left, strings) = (
-            self.left(),
-            self.left().only_fields([STRING_FIELD].into_iter()),
-        );
+        let (left, strings) = (self.left(), self.left().dots_in(STRING_FIELD));
         let is_string = |(dots, _): &(Span, Stamp)| strings.has_seen(*dots);
         let latest_string = latest_birth(lines(left).filter(is_string));
         let others = lines(left).filter(|it| !is_string(it));
