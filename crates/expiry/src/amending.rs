@@ -192,6 +192,8 @@ impl Review<'_> {
             correction.ended = correction.ended.merge(&signs);
             let after = before.merge(homes).merge(self.delta);
             let steps = match after.merge(&correction.ended).has_line(DEADLINE) {
+                // The step is that of a removal which has shared its delta.
+                true if self.renewal.is_some() || self.delta.ended().is_empty() => Row::default(),
                 true => Step::amendments_in(homes, before),
                 false => Step::dots_in(&after),
             };

@@ -289,7 +289,7 @@ impl Shop {
                         call.replies = Vec::new();
                         None
                     }
-                    (Reply::Saved(saved), &[Add(it)]) => {
+                    (Reply::Saved(saved), &[Add(it)]) if call.times_read == 0 => {
                         let sum = saved
                             .known
                             .unwrap()
