@@ -29,6 +29,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Flags and drops](flags-and-drops.md): a degraded write says what a deadline may have missed.
 - [Carts that meet](carts-that-meet.md): a new line joins the one with the deadline, and a dropped deadline lends no time.
 - [Traces of removals](traces-of-removals.md): how a deadline outlives the lines that it saw, in a split.
+- [A read vouches for a renewal](vouched-renewals.md): in a split or a rejoin, `EXPIRE` waits in no line.
 - [A renewal waits for a second owner](seconding-renewals.md): one that made no read is turned back if its cart has expired there.
 - [Missed deadlines](missed-deadlines.md): a checkout drops a renewal that it could not see, so that takes no later add.
 - [`expires_in` as one write](expires-in-as-one-write.md): the receipt covers the deadline, so a retry need not guess whether it was given.

@@ -1,0 +1,55 @@
+# A read vouches for a renewal, which then waits in no line
+
+*2027-01-10. Status: current, from level 13.*
+
+**Decision.** In a split or a rejoin, a plain `EXPIRE` still reads its key. If that shows a cart whose life it only lengthens, its home then works it out as it does when healthy, and it holds no key.
+The read's word goes with the write: `crates/expiry/src/vouching.rs`.
+
+## The problem
+
+A shop sends `EXPIRE` after nearly every write. A home [gives that deadline by itself](seconding-renewals.md) only while no read could know more. So on a side that was cut off, and everywhere during a rejoin, each was an edit, and [took its turn](turns.md).
+That made a busy cart's line four times as long, just as each turn got slower. At 800 operations a second for each node, the small side's write p99 was 2 to 5 s from the cut until after the heal.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| The edit takes no turn | Beside `EXPIRE NX`, or a transaction that shows the deadline and deletes, no order gives its replies. It also replaces only the deadlines that its read had, so a hot cart would keep dozens |
+| The home goes by its own copy in a split too | In a rejoin a holder may have a shorter deadline that has passed, and the renewal would bring those lines back |
+| One job for all of a node's connections | It would shorten every line. But each connection has its own writes, memory and close, and one client's close would fail the others' write |
+| The home's renewal, with the read's word | It keeps the review of such a write, which runs it again as an edit if it has raced with anything that matters |
+
+The renewal lists only the flags that both the home and the read had. A union could list two removals that have emptied the cart between them, although neither row shows that.
+It needs no second owner, since the read has asked one.
+
+## What each change gained
+
+The machine had a load of 100 on 32 cores, and its host took up to 30% of those, so **these are counts**. Each is from one run of nine real nodes with the unpipelined shop.
+
+| At 800 a node, a second | Before | With vouching |
+|---|--:|--:|
+| Renewals that held no key, in the cut, of about 1,900 | 1,177 | 1,712 |
+| The same in the rejoin | 1,094 | 1,276 |
+| Edits that were overtaken, in the cut | 394 | 240 |
+
+**Records are decoded lazily.** Each check of a deadline or a step decoded every set of dots in it, although most need only its times. Before this, decoding deadlines was 2.0% of a healthy node's time, and 2.8% in a cut.
+
+**Only a removal saves its amended step.** The adds and renewals that had shared its delta each saved that too, in a second round. In one run they were 200 of the 443 writes that were amended for a step.
+
+**A job goes on after an `EXPIRE` that finds no key**, if it has a later plain `EXPIRE`. That one would replace the deadline anyway.
+
+## What is left
+
+In a cut a round takes about 35 ms, so a write of three rounds misses 100 ms. With round trips four times as long, at 600 a node, about 1% of writes took three:
+
+| | Of all writes | A cure, on paper |
+|---|--:|---|
+| An edit whose step a replica amends | 0.6% | Answer first, and amend afterwards. Without the amendment a cart only expires later |
+| A renewal whose cart another data center has just emptied | 0.3% | Answer 0 from the review's outlines |
+
+A pipeline's job for a hot key waits for the one before, so its replies take up to four rounds. Reading beside the last job's write would make that three.
+An edit that is worked out from the home's copy, and checked beside its write, takes one round only if the check finds no news. On a hot key it always would, and those keys set a pipeline's p99.
+
+A hot cart's 500 edits a second in each data center, at the main job's rate, would each have 2 ms for their turn. That needs the option of one job for all connections.
