@@ -35,6 +35,14 @@ The machine had a load of 100 on 32 cores, and its host took up to 30% of those,
 | Edits that were overtaken, in the cut | 394 | 240 |
 
 **Records are decoded lazily.** Each check of a deadline or a step decoded every set of dots in it, although most need only its times. Before this, decoding deadlines was 2.0% of a healthy node's time, and 2.8% in a cut.
+These are from the costs test, for all nodes together. They include finding a field's dots without making a row of them.
+
+| In a cart with a deadline | Rows decoded | Allocations |
+|---|---|---|
+| A read | 2 to 0 | under 7.7 to 4.2 |
+| An add | 24 to 2 | under 106 to 66 |
+| A set | under 42 to 11 | under 282 to 247 |
+| A removal | 45 to 15 | under 273 to 232 |
 
 **Only a removal saves its amended step.** The adds and renewals that had shared its delta each saved that too, in a second round. In one run they were 200 of the 443 writes that were amended for a step.
 

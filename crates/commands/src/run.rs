@@ -211,7 +211,11 @@ impl<'a> Run<'a> {
                 return false;
             }
         }
+        // A later renewal would replace that one anyway. But scripts may fill the job before it.
+        let is_a_renewal = |it: &Command| matches!(&it.steps[..], [step] if step.is_renewal());
+        let mut rest = self.commands[self.answers.len()..].iter();
         !(self.draft.renews_unseen() && command.may_write())
+            || (self.interpreter.is_none() && rest.any(is_a_renewal))
     }
 
     fn take_step(&mut self, command: &Command) -> Result<(), ReplyTooLarge> {

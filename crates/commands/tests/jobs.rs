@@ -279,6 +279,17 @@ fn the_renewal_of_a_key_that_is_out_of_sight_is_not_undone_by_a_later_command() 
 }
 
 #[test]
+fn such_a_renewal_does_not_end_a_job_that_has_another() {
+    for last in [HGETALL, Step::Delete] {
+        let ran = 4 + usize::from(last.changes() == 0);
+        let steps = [expire(100), add("mug"), Step::Delete, expire(200), last];
+        let outcome = Key::default().run_once(&job(steps), Footing::Quorum);
+        assert_eq!(outcome.answers.len(), ran);
+        assert!(Plan::of(outcome.changes).assigned(DEADLINE).is_some());
+    }
+}
+
+#[test]
 fn what_a_job_is_and_holds() {
     let only = |fields: &[&[u8]]| Fields::Only(fields.iter().map(|it| Field::from(*it)).collect());
     for (steps, kind, fields) in [

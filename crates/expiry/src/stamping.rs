@@ -60,7 +60,7 @@ pub fn stamp_at_home(
 ) -> Stamp {
     let left = (!ends_first.is_empty()).then(|| copy.merge(ends_first));
     let left = left.as_ref().unwrap_or(copy);
-    if let Some(Calm { born, .. }) = Calm::of(left, now) {
+    if let Some(born) = (left.latest_birth_of_items()).or_else(|| Some(Calm::of(left, now)?.born)) {
         return Stamp {
             made: now,
             born: Some(born),

@@ -73,7 +73,8 @@ fn race_with_renewals(mut shop: Shop, least_renewals: u64) {
         }
         assert!(shop.is_one_redis(), "seed {seed}: {:?}", shop.calls);
     }
-    assert!(shop.cluster.counters().get("renewals_without_reads") > least_renewals);
+    let renewals = shop.cluster.counters().get("renewals_without_reads");
+    assert!(renewals > least_renewals, "{renewals}");
     assert_eq!(shop.cluster.counters().get("turns_lost"), 0);
 }
 
