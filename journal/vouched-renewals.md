@@ -40,9 +40,9 @@ These are from the costs test, for all nodes together. They include finding a fi
 | In a cart with a deadline | Rows decoded | Allocations |
 |---|---|---|
 | A read | 2 to 0 | under 7.7 to 4.2 |
-| An add | 24 to 2 | under 106 to 66 |
-| A set | under 42 to 11 | under 282 to 247 |
-| A removal | 45 to 15 | under 273 to 232 |
+| An add | 24 to 2 | under 106 to 60 |
+| A set | under 42 to 11 | under 282 to 248 |
+| A removal | 45 to 15 | under 273 to 229 |
 
 **Only a removal saves its amended step.** The adds and renewals that had shared its delta each saved that too, in a second round. In one run they were 200 of the 443 writes that were amended for a step.
 
@@ -61,3 +61,7 @@ A pipeline's job for a hot key waits for the one before, so its replies take up 
 An edit that is worked out from the home's copy, and checked beside its write, takes one round only if the check finds no news. On a hot key it always would, and those keys set a pipeline's p99.
 
 A hot cart's 500 edits a second in each data center, at the main job's rate, would each have 2 ms for their turn. That needs the option of one job for all connections.
+
+## Wrong guesses
+
+That a home can always renew what a read has shown. A cart that is begun in a split has no birth, and three in four of a story's renewals were edits after all. The counts above are from before that was mended.

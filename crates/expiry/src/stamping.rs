@@ -141,7 +141,9 @@ impl Renewal {
             // One copy does not show that most owners have the write which left that flag.
             return None;
         }
-        let mut births = Births::from_slice(&[stamp.born?]);
+        // A cart that was begun in a split may have no birth. A read counts its lines as born when they were made.
+        let mut births = Births::from_iter(stamp.born);
+        (is_vouched_for || !births.is_empty()).then_some(())?;
         let mut has_a_line = makes_a_line;
         // Their stamps do not show that these came first.
         let mut youngest = Vec::new();

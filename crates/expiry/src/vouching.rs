@@ -62,7 +62,7 @@ impl Vouching {
         own.since = own.since.min(self.since.unwrap_or(own.since));
         own.covered = own.covered.merge(&self.youngest).into();
         for born in &self.births {
-            if !own.was_given_to(*born) {
+            if !own.births.contains(born) {
                 own.births.push(*born);
             }
         }
