@@ -39,6 +39,16 @@ It opens when those stop, or when no sync is under way, since it may be unable t
 
 **Giving way** was first a quarter of the credit (`c9cf743d`). But answering a peer takes no credit, and a saturated source could then be pulled at four floors by two peers. So it became a share of time, by fixed prices.
 
+With all of these, at 5,000 a node and after an outage of 30 s, the data center opened 3.7 s after its start, and its first 2 s had a read p99 of 41 ms. The other two had 70 ms meanwhile, against 43 to 68 in the outage.
+
+## A busy node took its link for full
+
+Most of those slow reads were on one pair of nodes, in bursts of 250, and each burst had one lost frame. The sender had stopped [repeating](waits-of-a-read.md) frames for exactly 10 s, just after a moment with no idle time.
+That is the rest of a link that is found full, but no frame had been resent then. So the losses were *rescues*, in which a repeat arrives first. Sixteen close together are enough.
+We infer that long turns caused them: a repeat is due 3 ms after its original was made, and both may then leave together, so that a millisecond of jitter swaps them.
+
+A receiver now takes a rescue back when the original comes after all. On the channel's simulated network, a loss after two seconds of such swaps delays frames by at most 18 ms, where it was 48.
+
 ## Not built
 
 - **One owner's cursors for another's.** A returning node lists both other owners' logs, though either would do. By the costs above that is a third of a second of its time.

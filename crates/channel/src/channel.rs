@@ -395,6 +395,7 @@ impl Channel {
         for frame in received.frames {
             let session = peer.session.as_mut().expect("frames come in one");
             if !session.lacks(way.track(), &frame) {
+                session.note_duplicate(way.track(), &frame);
                 continue;
             }
             // Frames that wait for others could fill the room for good, so one that can be taken at once always fits.

@@ -19,6 +19,8 @@ pub(crate) struct Inbound {
     early: BTreeMap<u64, Frame>,
     early_weight: usize,
     rescued: u8,
+    /// Which of the last 64 frames those are, by their numbers.
+    rescues: u64,
 }
 
 impl Blank for Inbound {
@@ -49,9 +51,21 @@ impl Inbound {
     /// Keeps a frame that it [lacks](Self::lacks).
     pub fn keep(&mut self, frame: Frame) {
         self.rescued = self.rescued.wrapping_add(frame.is_repeat.into());
+        let bit = 1 << (frame.number % 64);
+        self.rescues = self.rescues & !bit | (bit * u64::from(frame.is_repeat));
         self.early_weight += weight(&frame.items);
         let earlier = self.early.insert(frame.number, frame);
         assert!(earlier.is_none(), "a frame was kept twice");
+    }
+
+    /// A frame has come that it has. If its repeat had only overtaken it, nothing was lost, and the link is not to seem full.
+    pub fn note_duplicate(&mut self, frame: &Frame) {
+        let bit = 1 << (frame.number % 64);
+        let last = (self.early.keys().next_back()).map_or(self.received, |it| *it);
+        let is_recent = last.checked_sub(frame.number).is_some_and(|it| it < 64);
+        if !frame.is_repeat && is_recent && self.rescues & bit != 0 {
+            (self.rescued, self.rescues) = (self.rescued.wrapping_sub(1), self.rescues & !bit);
+        }
     }
 
     /// The next frame in order, given how many have come in the quick track.

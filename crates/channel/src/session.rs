@@ -89,6 +89,13 @@ impl Session {
         self.tracks[track as usize].lacks(frame.number)
     }
 
+    /// For a frame that it does not lack. Only the quick track has repeats.
+    pub fn note_duplicate(&mut self, track: Track, frame: &Frame) {
+        if track == Track::Quick {
+            self.tracks[track as usize].note_duplicate(frame);
+        }
+    }
+
     /// Whether the frame would wait for no other.
     pub fn is_next(&self, track: Track, frame: &Frame) -> bool {
         frame.number == self.tracks[track as usize].received() + 1

@@ -256,6 +256,25 @@ fn a_busy_link_that_has_been_lossy_hides_its_first_loss_after_a_rest() {
     assert!(longest <= 18_000, "{longest} µs");
 }
 
+/// A node with long turns sends a repeat just behind its original, so there a little jitter is enough.
+#[test]
+fn repeats_that_overtake_their_originals_do_not_make_a_link_seem_full() {
+    let mut net = Net::open(2, Links::of(28));
+    for turn in 0..3000 {
+        net.links.loss = f64::from(turn == 100 || turn == 2800);
+        net.links.jitter = millis(if (300..2300).contains(&turn) { 5 } else { 1 });
+        if turn == 2700 {
+            net[B].got.clear();
+        }
+        let item = item(net.now.as_micros(), 100);
+        net[A].channel.send(B, Track::Quick, &item);
+        net.turn();
+    }
+    let delays = net[B].got.iter().map(|it| it.at.as_micros() - it.number);
+    let longest = delays.max().unwrap();
+    assert!(longest <= 18_000, "{longest} µs");
+}
+
 #[test]
 fn a_request_and_its_reply_take_three_packets_and_a_step_two() {
     let mut net = Net::open(2, Links::of(28));
