@@ -12,14 +12,14 @@ mod stepping;
 mod values;
 
 use std::collections::VecDeque;
-use std::sync::Mutex;
-use std::thread;
+use std::sync::{LazyLock, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_commands::{Interpreter, Reply, ReplyTooLarge, Script, ScriptError, Step, Stepper};
 use foldhash::HashMap;
 use sha1::{Digest, Sha1};
-use tokio::sync::oneshot;
+use tokio::runtime::{Builder, Runtime};
 
 use self::limits::{Budget, JOB_TIME, MAX_SOURCE_BYTES, Timer};
 use self::slots::Slots;
@@ -33,6 +33,13 @@ use crate::store::Failure;
 const MAX_KEPT: usize = 500;
 /// The compiler recurses over a tree that can gain a level with every two bytes of source. Only pages that it touches take memory.
 const STACK_BYTES: usize = MAX_SOURCE_BYTES * 2048;
+
+/// Only its pool of threads is used. Making one costs as much as a small script does, and one that ends gives its stack back.
+static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_current_thread();
+    builder.thread_name("script").thread_stack_size(STACK_BYTES);
+    (builder.thread_keep_alive(Duration::from_secs(1)).build()).expect("it has no driver")
+});
 
 /// A node's scripts.
 #[derive(Default)]
@@ -135,17 +142,15 @@ impl Scripts {
             false => &self.slots,
         };
         let (slot, checker) = (slots.take(credential).await, checker.clone());
-        let (done, outcome) = oneshot::channel();
-        let running = roomy_thread().spawn(move || {
+        let running = THREADS.spawn_blocking(move || {
             let (_slot, budget) = (slot, Budget::new());
-            _ = done.send(work(&Luau {
+            work(&Luau {
                 checker,
                 job: budget.timer,
                 budget: budget.into(),
-            }));
+            })
         });
-        running.or(Err(Failure::TurnedAway))?;
-        outcome.await.or(Err(Failure::TurnedAway))
+        running.await.or(Err(Failure::TurnedAway))
     }
 
     pub(super) async fn run_keyless(
@@ -214,12 +219,6 @@ impl Interpreter for Luau {
         *self.budget.lock().unwrap() = Budget::new();
         !self.job.has_used(JOB_TIME)
     }
-}
-
-fn roomy_thread() -> thread::Builder {
-    thread::Builder::new()
-        .name("script".into())
-        .stack_size(STACK_BYTES)
 }
 
 fn call(source: Option<Bytes>, args: Args) -> Parsed {
