@@ -48,6 +48,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A busy node answers first](busy-nodes.md): bounded turns, and a door that goes by queues, since credit alone let in too much.
 - [Overloads that end](overloads-that-end.md): a starved node slows its clock and closes its door early, which took 120 nodes from 600 writes a second to 25,000.
 - [Ballots](ballots.md): one poll for all the reads of a turn, and a row that goes ahead of its question in a rejoin.
+- [No command waits to be first on its connection](shared-connections.md): transactions, scripts and reads of large carts.
 - [The door](the-door.md): a slab for requests, replies that are rendered once, and carts that need no timeline.
 - [Batching by key](convoys.md): requests for a hot cart share one read or one delta, which took it from 1,200 to 75,000 operations a second.
 - [Slow requests](slow-requests.md): sending datagrams twice on lossy links took read p99 from 64 to 37 ms, but a paused node's clients still miss the target.

@@ -25,9 +25,10 @@ Three nodes on a busy machine, one run each.
 | None | Of 100 lines | 32,400 | 29,700 |
 | A transaction takes spare memory if there is some. A connection that ends finishes every command that is between two keys | 100 shoppers' transactions on two keys, over regional links | 6.7 s | 0.08 s |
 | A script counts as one change until it has run. Each command has its own limits, and a job begins no more after 40 ms or 1,000 changes | 100 scripts on one key | 5.2 s | 0.09 s |
+| A script's thread is kept for a second | CPU time of a small script, with its write | 3.0 ms | 1.6 ms |
 
 The three parts of the first change were not measured apart. It needs the last of them too, since a thousand reads may be under way as a cart passes 8 KiB.
 
 ## What is left
 
-Commands on one key that are no part of a job, such as a `SET` and an `MGET` in turn, still take a round trip each. So does `SCAN`.
+Commands on one key that are no part of a job, such as a `SET` and an `MGET` in turn, still take a round trip each. So does `SCAN`. Each script is still compiled anew, and gets a new interpreter.
