@@ -45,7 +45,7 @@ impl ReadRepairs {
             behind,
         }: Repair,
     ) {
-        if self.behind.contains_key(&merged.key) {
+        if behind.is_empty() || self.behind.contains_key(&merged.key) {
             return;
         }
         if self.due.len() >= MAX_WAITING || self.bytes >= MAX_WAITING_BYTES {

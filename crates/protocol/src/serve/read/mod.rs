@@ -371,6 +371,7 @@ impl Reading {
             };
             let behind = behind
                 .filter(|node| self.canvass.poll.owners.contains(node) && !self.is_resumed)
+                .filter(|node| !(news.is_empty() && self.sharing.mended.contains(node)))
                 .collect();
             self.repair = Some(Box::new(Repair { parcel, behind }));
         }

@@ -95,6 +95,9 @@ pub(super) struct Sharing {
     rounds: u8,
     /// Each with the stage in which it did not reply.
     mute: Vec<(NodeId, Stage)>,
+    /// Whether it shares the row, and the owners that have taken it.
+    shares_row: bool,
+    pub mended: SmallVec<[NodeId; 2]>,
 }
 
 impl Sharing {
@@ -336,6 +339,7 @@ impl Reading {
                 Stage::Comparing if !self.sharing.is_degraded => {
                     let round = self.share(turn, &merged, &shown, &differences, is_in_part);
                     turn.counters.reads_shared += u64::from(round.is_some());
+                    self.sharing.shares_row = is_in_part;
                     (Stage::Sharing, round)
                 }
                 _ => break,
@@ -613,6 +617,9 @@ impl Reading {
                     let given = parcel.receipts.dots();
                     self.sharing.note_compared(given, receipts);
                 }
+                if counts && self.sharing.shares_row {
+                    self.sharing.mended.push(from);
+                }
                 self.sharing.aliases = self.sharing.aliases.merge(&aliases);
             }
             serve::Reply::Receipts(receipts) => {
@@ -635,6 +642,13 @@ impl Reading {
 impl Awaited {
     fn is_prompt(&self, peers: &Peers) -> bool {
         self.rests_until.is_none() && peers.standing(self.node, Duty::Reading) == Standing::Prompt
+    }
+
+    /// Hundreds of readers may be waiting for it, and would swamp the other owners too.
+    fn is_swamped(&self, peers: &Peers) -> bool {
+        self.rests_until.is_none()
+            && peers.channel.is_in_crowd(self.node)
+            && peers.standing(self.node, Duty::Reading) == Standing::Late
     }
 }
 
@@ -704,7 +718,7 @@ impl Round {
         let parts = self
             .awaited
             .iter()
-            .filter(|it| it.shorter.is_some() && it.is_prompt(peers));
+            .filter(|it| it.shorter.is_some() && (it.is_prompt(peers) || it.is_swamped(peers)));
         let do_parts_suffice = parts.clone().count() >= self.needed;
         let farthest =
             (parts.map(|it| peers.distance(it.node)).max()).filter(|_| Peers::is_small(self.bytes));
