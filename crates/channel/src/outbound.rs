@@ -232,8 +232,9 @@ impl Outbound {
         // Frames also pile up before a peer that is short of time, and repeats would take more of that.
         let usual = self.usual_wait();
         let keeps_up = (self.get(self.received + 1)).is_none_or(|it| now - it.first_sent <= usual);
-        let frames_out = (self.last_sent() - self.received) * u64::from(keeps_up);
-        if self.track != Track::Quick || !may_repeat || !self.loss.wants_repeats(now, frames_out) {
+        let is_wanted =
+            keeps_up && (self.loss).wants_repeats(now, self.last_sent() - self.received);
+        if self.track != Track::Quick || !may_repeat || !is_wanted {
             self.repeated = self.last_sent();
         }
     }

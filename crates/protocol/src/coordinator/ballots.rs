@@ -9,6 +9,7 @@ use std::time::Duration;
 use cartwheel_channel::HANDFUL;
 use smallvec::smallvec;
 
+use super::back_off::{BackOff, Name};
 use super::readers::{Apart, Asker, Party, Reader, Readers, Watch, hindrance_of};
 use super::{Desk, Progress, UnderWay, Unwanted, causes, support};
 use crate::idempotency::IdempotencyId;
@@ -17,7 +18,7 @@ use crate::message::Id;
 use crate::serve::quorum::Verdict;
 use crate::serve::{Ballot, Cause, Lack, Manner, Particulars, Seat, Setback, Subject};
 use crate::time::millis;
-use crate::timing::write::{ANSWER_WITHIN, LONGEST_GATHERING};
+use crate::timing::write::ANSWER_WITHIN;
 use crate::{Evidence, Level, Map, Read, Reads, Refusal, Time};
 
 /// With fewer than this under way a ballot leaves at once.
@@ -25,12 +26,6 @@ const FREE_BALLOTS: u32 = 4;
 /// Each further one adds this to the time between departures, up to a limit.
 const GAP_PER_BALLOT: Duration = Duration::from_micros(100);
 const LONGEST_GAP: Duration = millis(1);
-/// Hundreds of entries can swamp an owner with a few ballots each for one key. So whatever one took beyond this, its next waits too,
-/// unless it would be the only one.
-const SLOW_TRIP: Duration = millis(200);
-
-/// With so many under way, a node that is one of a crowd lets all its reads for those owners gather for as long as any may.
-const CROWDED_BALLOTS: u32 = 4;
 
 /// The reads that have yet to leave.
 #[derive(Default)]
@@ -42,6 +37,7 @@ pub(super) struct Ballots {
     waiting: Vec<u32>,
     /// By the hashes of their keys, where the readers of one departure are: in which ballot, and at which place.
     places: Map<u64, (usize, usize)>,
+    back_off: BackOff,
     /// How many are in lines or ballots, or have gone on.
     readers: usize,
     /// How many requests under way have some of those.
@@ -55,49 +51,12 @@ struct Line {
     readers: Vec<Reader>,
     under_way: u32,
     last_left: Time,
-    /// This node is none of the owners, and hundreds like it may be asking them.
-    is_in_crowd: bool,
-    /// If the last ballot with one key was slow: the hash of that, and how long its next is to gather.
-    slow: Option<(u64, Duration)>,
-    /// Its readers, and when the first came.
-    held: (Vec<Reader>, Time),
 }
 
 impl Line {
-    fn is_empty(&self) -> bool {
-        self.readers.is_empty() && self.held.0.is_empty()
-    }
-
-    fn add(&mut self, now: Time, reader: Reader) {
-        if (self.slow).is_none_or(|(key, _)| key != reader.key.table_hash()) {
-            return self.readers.push(reader);
-        }
-        if self.held.0.is_empty() {
-            self.held.1 = now;
-        }
-        self.held.0.push(reader);
-    }
-
-    /// Says whether some readers may leave. A lease counts only as its read comes, so those that may use one `must`.
-    fn release(&mut self, now: Time, must: bool) -> bool {
-        let must = must || self.under_way == 0;
-        if must || (self.slow).is_none_or(|(_, gap)| now - self.held.1 >= gap) {
-            self.readers.append(&mut self.held.0);
-        }
+    fn may_leave(&self, now: Time) -> bool {
         let gap = GAP_PER_BALLOT * (self.under_way + 1).saturating_sub(FREE_BALLOTS);
-        let gap = match self.is_in_crowd && self.under_way >= CROWDED_BALLOTS {
-            true => LONGEST_GATHERING,
-            false => gap.min(LONGEST_GAP),
-        };
-        !self.readers.is_empty() && (must || now - self.last_left >= gap)
-    }
-
-    fn note_trip(&mut self, key: u64, took: Duration) {
-        if took > SLOW_TRIP {
-            self.slow = Some((key, (took - SLOW_TRIP).min(LONGEST_GATHERING)));
-        } else {
-            self.slow.take_if(|(slow, _)| *slow == key);
-        }
+        now - self.last_left >= gap.min(LONGEST_GAP)
     }
 }
 
@@ -156,25 +115,29 @@ impl Ballots {
     /// Those that may leave now. Each must become a [`Balloting`].
     pub fn take_drafts(&mut self, local: &mut Local) -> Vec<Draft> {
         let mut drafts = Vec::new();
-        if self.arriving.is_empty() && self.waiting.is_empty() || !local.peers.has_heard_all() {
+        let is_idle = self.waiting.is_empty() && !self.back_off.is_holding();
+        if self.arriving.is_empty() && is_idle || !local.peers.has_heard_all() {
             return drafts;
         }
         self.readers += self.arriving.len();
-        for reader in self.arriving.drain(..) {
+        let mut released = Vec::new();
+        self.back_off.release(local.now, &mut released);
+        let admitted =
+            (self.arriving.drain(..)).filter_map(|it| self.back_off.admit(local.now, it));
+        for reader in released.into_iter().chain(admitted) {
             let ring = local.view.ring();
             let owners = ring.owners_of(ring.owner_set(local.partition_of(&reader.key)));
-            let is_in_crowd = local.view.present().len() > HANDFUL && !owners.contains(&local.me);
             let owners = owners.digest();
             let line = self.lines.entry(owners).or_default();
-            line.is_in_crowd = is_in_crowd;
-            self.waiting.extend(line.is_empty().then_some(owners));
-            line.add(local.now, reader);
+            self.waiting
+                .extend(line.readers.is_empty().then_some(owners));
+            line.readers.push(reader);
         }
         let mut waiting = take(&mut self.waiting);
         waiting.retain(|&owners| {
             let line = self.lines.get_mut(&owners).expect("it has readers");
-            let may_leave = line.release(local.now, local.settings.reads == Reads::Local);
-            let are_some_left = !may_leave || !line.held.0.is_empty();
+            // A lease counts only as its read comes.
+            let may_leave = local.settings.reads == Reads::Local || line.may_leave(local.now);
             if may_leave {
                 let (mut readers, first) = (take(&mut line.readers), drafts.len());
                 let mut left = readers.len();
@@ -188,7 +151,7 @@ impl Ballots {
                 line.under_way += (drafts.len() - first) as u32;
                 self.tidy(owners);
             }
-            are_some_left
+            !may_leave
         });
         (self.waiting, self.under_way) = (waiting, self.under_way + drafts.len());
         drafts
@@ -252,7 +215,7 @@ impl Ballots {
 
     fn tidy(&mut self, owners: u32) {
         let line = &self.lines[&owners];
-        if line.under_way == 0 && line.is_empty() {
+        if line.under_way == 0 && line.readers.is_empty() {
             self.lines.remove(&owners);
         }
     }
@@ -266,13 +229,19 @@ pub(super) struct Balloting {
     watch: Watch,
     /// When it left, or its key went on by itself.
     since: Time,
+    /// If it has one key.
+    backs_off: Option<Name>,
 }
 
 impl Balloting {
-    pub fn new(local: &mut Local, id: Id, draft: Draft) -> Self {
+    pub fn new(local: &mut Local, reads: &mut Ballots, id: Id, draft: Draft) -> Self {
         let owners = local.view.ring().owners(draft.subjects[0].partition);
         let clearance =
             (draft.manner.evidence == Evidence::Sweep).then(|| local.clearance(&owners));
+        let is_in_crowd = local.view.present().len() > HANDFUL && !owners.contains(&local.me);
+        let may_wait = is_in_crowd || local.settings.reads != Reads::Local;
+        let backs_off = (may_wait && draft.parties.len() == 1)
+            .then(|| (reads.back_off).begin(local.now, &draft.parties[0][0], is_in_crowd));
         let (poll, keys) = ((draft.manner, owners), (draft.subjects, draft.particulars));
         let mut ballot = Ballot::new(&mut local.turn(), id, poll, keys, clearance);
         (ballot.canvass.poll).stand_for(draft.parties.iter().map(|it| it.len()).sum());
@@ -285,6 +254,7 @@ impl Balloting {
             line: draft.line,
             watch: Watch::new(local),
             since: local.now,
+            backs_off,
         }
     }
 
@@ -425,6 +395,7 @@ impl Balloting {
             ballot,
             parties: vec![party],
             since: local.now,
+            backs_off: None,
             ..*self
         };
         desk.reads.go_on_polling(id, balloting);
@@ -447,8 +418,8 @@ impl Balloting {
         reads.count_out(self.parties.iter().map(|it| it.len()).sum());
         let line = reads.lines.get_mut(&self.line).expect("it has a ballot");
         line.under_way -= 1;
-        if let [party] = &self.parties[..] {
-            line.note_trip(party[0].key.table_hash(), local.now - canvass.began);
+        if let Some(name) = self.backs_off {
+            (reads.back_off).end(local.now, name, local.now - canvass.began);
         }
         reads.tidy(self.line);
         take(&mut self.parties)

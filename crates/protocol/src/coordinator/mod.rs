@@ -1,6 +1,7 @@
 //! What the node that a client reached makes of its request: the reads and writes that it takes, and the answer.
 //! [`serve`] takes those to other nodes.
 
+mod back_off;
 mod ballots;
 mod basis;
 mod busy_keys;
@@ -261,7 +262,7 @@ impl Coordinator {
         let are_any = !drafts.is_empty();
         for draft in drafts {
             let id = local.new_id();
-            let balloting = Balloting::new(local, id, draft);
+            let balloting = Balloting::new(local, &mut self.desk.reads, id, draft);
             self.go_on_with(local, id, UnderWay::Ballot(balloting.into()));
         }
         are_any

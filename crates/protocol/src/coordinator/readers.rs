@@ -38,6 +38,8 @@ pub(super) struct Reader {
     pub manner: Manner,
     pub wants: Wants,
     pub max_bytes: usize,
+    /// By its key's [back-off](super::back_off).
+    pub was_held: bool,
     rare: Option<Box<Rare>>,
 }
 
@@ -106,6 +108,7 @@ impl Reader {
                 is_for_edit: read.is_for_edit,
             },
             max_bytes: read.max_bytes,
+            was_held: false,
             rare: is_rare.then(|| {
                 Box::new(Rare {
                     after: read.after,
@@ -210,6 +213,13 @@ impl Reader {
         });
         local.counters.oversized_reads += 1;
         local.reply(ticket, Reply::TooLarge { read, bytes });
+    }
+
+    /// Whether a write may be waiting for it.
+    pub fn is_for_a_write(&self) -> bool {
+        self.wants.is_for_edit
+            || self.manner.or_any_copy
+            || self.ticket().is_none_or(Ticket::is_own)
     }
 
     pub fn ticket(&self) -> Option<Ticket> {

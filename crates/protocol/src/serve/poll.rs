@@ -628,7 +628,7 @@ impl Poll {
         let may_back = |Voter { node, run }| {
             self.owners.contains(&node)
                 && !self.has_replied(node)
-                && peers.will_answer(node)
+                && peers.will_back(node)
                 && peers.run(node).is_none_or(|it| it == run)
         };
         let mut wanted = Few::new();

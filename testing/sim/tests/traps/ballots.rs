@@ -187,6 +187,32 @@ fn a_cart_with_receipts_from_both_sides_is_read_in_one_round_after_a_heal() {
 }
 
 #[test]
+fn holders_are_asked_in_place_of_a_backer_that_hangs_and_not_of_one_that_is_late() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    cluster.isolate(&[&crate::neighbours(&cluster, c)[..], &[c]].concat());
+    cluster.save(c, &key, add("mug", 1));
+    cluster.hold(|item| item.may_bring_rows());
+    cluster.mend_all();
+    cluster.run_for(seconds(3));
+    cluster.hold(move |item| item.from == c && item.answers_read());
+    let asked = cluster.counters().get("holders_asked");
+    let read = Request::Read(Read {
+        r: 2,
+        ..Read::default()
+    });
+    let read = cluster.submit(a, &key, read);
+    cluster.run_for(millis(300));
+    assert_eq!(cluster.counters().get("holders_asked"), asked);
+    cluster.run_for(millis(300));
+    assert!(cluster.counters().get("holders_asked") > asked);
+    cluster.release();
+    cluster.wait(read);
+    assert_eq!(cluster.says(read), "1 mug");
+    cluster.finish();
+}
+
+#[test]
 fn an_entry_that_lacks_a_whole_request_has_it_once_it_has_shown_it() {
     let key = cart("k");
     let (mut cluster, [a, b, _]) = three();

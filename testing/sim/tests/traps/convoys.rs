@@ -84,6 +84,37 @@ fn one_slow_convoy_holds_the_next_back_though_few_are_under_way() {
 }
 
 #[test]
+fn one_of_a_crowd_sends_stalled_owners_no_further_question_for_the_same_key() {
+    let (key, mut cluster) = (cart("{k}hot"), crate::sharing::cluster_of(10));
+    let entry = cluster.strangers(&key)[0];
+    cluster.read(entry, &key);
+    cluster.hold(move |item| item.to == entry && item.answers_read());
+    let first = begin_read(&mut cluster, entry, &key, Read::default());
+    cluster.run_for(millis(250));
+    let questions = cluster.count(move |item| item.from == entry && item.asks_for_read());
+    let mut reads = vec![first];
+    for _ in 0..5 {
+        reads.push(begin_read(&mut cluster, entry, &key, Read::default()));
+        cluster.run_for(millis(100));
+    }
+    assert_eq!(questions.get(), 0);
+    reads.push(begin_read(
+        &mut cluster,
+        entry,
+        &cart("{k}cold"),
+        Read::default(),
+    ));
+    cluster.run_for(millis(30));
+    assert!(questions.get() > 0, "another key has waited");
+    cluster.release();
+    for read in reads {
+        cluster.wait(read);
+        assert_eq!(cluster.says(read), "nothing");
+    }
+    cluster.finish();
+}
+
+#[test]
 fn a_reader_does_not_share_a_read_that_began_before_it_asked() {
     let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
     cluster.hold(move |item| item.to == a && (item.answers_read() || item.carries_write()));

@@ -87,6 +87,11 @@ impl Debts {
             && delay < LONG_ROUND_TRIP
     }
 
+    pub fn is_overdue_with_a_read(&self, now: Time) -> bool {
+        let oldest = self.owed[Duty::Reading as usize].front();
+        oldest.is_some_and(|(_, asked)| now - *asked >= LONG_ROUND_TRIP)
+    }
+
     pub fn owes(&self, duty: Duty) -> bool {
         !self.owed[duty as usize].is_empty()
     }

@@ -170,6 +170,17 @@ struct Peer {
     next_vote_trial: Time,
     /// Until then it may have a command that has asked this node for its turn, and is not yet answered.
     has_turns_until: Time,
+    /// As last judged.
+    was_working: bool,
+}
+
+impl Peer {
+    /// Whether it is heard from, however late, and leaves no read unanswered for long.
+    fn is_working(&self, now: Time) -> bool {
+        !(self.link == Standing::Silent || self.is_far || self.lacks_disk)
+            && now - self.answered < PROBE_PAUSE
+            && !self.debts.is_overdue_with_a_read(now)
+    }
 }
 
 /// How peers stand.
@@ -323,6 +334,12 @@ impl Peers {
             }
             standing => standing == Standing::Prompt,
         }
+    }
+
+    /// Whether a read need not ask the holders that it backs. After a heal they are as far behind as it is, and more.
+    pub fn will_back(&self, node: NodeId) -> bool {
+        let is_working = |it: &Peer| node != self.me && it.is_working(self.now);
+        self.will_answer(node) || self.records.get(&node).is_some_and(|it| is_working(it))
     }
 
     /// A peer with a long queue would otherwise look prompt whenever it had been left alone for a moment.
@@ -942,8 +959,11 @@ impl Peers {
         self.review_interests();
         self.review_companies();
         self.debtors.retain(|node| {
-            let Peer { debts, blocked, .. } =
-                &mut **self.records.get_mut(node).expect("a debtor has a record");
+            let peer = &mut **self.records.get_mut(node).expect("a debtor has a record");
+            let is_working = peer.is_working(self.now);
+            let has_stopped = std::mem::replace(&mut peer.was_working, is_working) && !is_working;
+            let Peer { debts, blocked, .. } = peer;
+            self.has_changed |= has_stopped && self.holders.partitions() > 0;
             let round_trip = self.channel.round_trip(*node).unwrap_or_default();
             self.has_changed |= debts.judge(round_trip, self.now);
             if debts.is_empty() {
