@@ -56,22 +56,25 @@ fn a_cart_does_not_grow_with_retries_that_were_stored_twice() {
     );
 }
 
-/// A node that has few requests is slow to find that a peer is down. With no fault the figure is 22 ms.
+/// A node that has few requests is slow to find that a peer is down. With no fault the figure is 22 ms, and some seeds keep the limit.
 #[test]
 #[should_panic = "read p99 has passed 50 ms"]
 fn reads_keep_their_p99_through_a_data_centers_outage() {
-    let storm = Storm {
-        quorum_reads: true,
-        after: 10,
-        ..Storm::new(Scenario::DatacenterCut, 60)
-    };
-    let limits = storm.run(|line| println!("{line}")).limits();
-    let reads = limits
-        .iter()
-        .find(|limit| limit.name.starts_with("read p99"))
-        .unwrap();
-    let p99: u64 = reads.figure.split(' ').next().unwrap().parse().unwrap();
-    assert!(p99 <= 50, "read p99 has passed 50 ms: {}", reads.figure);
+    for seed in 0..5 {
+        let storm = Storm {
+            quorum_reads: true,
+            after: 10,
+            seed,
+            ..Storm::new(Scenario::DatacenterCut, 60)
+        };
+        let limits = storm.run(|line| println!("{line}")).limits();
+        let reads = limits
+            .iter()
+            .find(|limit| limit.name.starts_with("read p99"))
+            .unwrap();
+        let p99: u64 = reads.figure.split(' ').next().unwrap().parse().unwrap();
+        assert!(p99 <= 50, "read p99 has passed 50 ms: {}", reads.figure);
+    }
 }
 
 #[test]
