@@ -31,6 +31,9 @@ A program ran the holiday mix's calls on three copies of 60,000 carts, with no n
 | `has_merged` with no copy | Comparing two copies of a hot cart | 645 | 246 |
 | All but the last | Everything | 13,334 | 10,550 |
 
+On nine real nodes, `causal`'s own functions went from 15.7% of the samples to 9.2%, the store's from 5.9% to 3.0%, and comparing bytes from 2.0% to 0.6%.
+Those are one profile each, at different rates. The later build also has that day's other changes, and may inline less, so it overstates the gain.
+
 The hottest row now has 212 runs, and its context 329 bytes where it had 244. Only an actor's first 24 lanes are opened for sets, since a lane stays for good.
 
 | One cart, 5,000 writes a second through 45 starved nodes | Before | After |

@@ -97,7 +97,12 @@ With one node in each data center the witness is in another, and a removal takes
 | Tell two traces apart by their steps | A cart with no deadline saves none, and a renewal ends them |
 | Wait after the turn, and not before it | Every add to a hot cart would wait behind its removals |
 
-All four were rejected on paper. What is left is a removal that is in a snapshot between its step and its turn, whose witness then hears nothing more from the lost past.
+All four were rejected on paper.
+
+## What is left
+
+A Redis edit that has had its step may still wait for its turn. If a memory snapshot is taken just then, and the edit is turned back only after the revert, the next in line gets the trace that it had in the lost past. That is reasoned, and has no test.
+To close it, an edit would take its step while it holds the key, as one that needs dots does.
 
 ## Other ideas
 
