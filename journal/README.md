@@ -218,6 +218,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [What the fixes cost](cost-of-correctness.md): the fixes after version 0.1 cost 22 to 24% of its speed, with no single cause.
 - [The waits of a read](waits-of-a-read.md): shorter turns, sooner repeats and short time slices, at the price of idle CPU.
 - [Rows merge in place](merging-in-place.md): a merge costs what its delta does. Encoding and decoding still cost what the row does.
+- [Why hot rows are long](hot-rows.md): concurrent sets get a lane of their own, and unused dots no longer split a context.
 - [Ceilings on costs](ceilings-on-costs.md): a test counts what each kind of request takes.
 - [A turn's writes are saved as one shipment](shipments.md): a ninth of the messages, whether writes are full or short. It splits where a replica tells them apart.
 - [What an operation costs](cost-of-an-operation.md): a longer turn and huge pages gave most of the gain, and new data structures gave little.

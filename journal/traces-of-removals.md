@@ -101,7 +101,7 @@ All four were rejected on paper.
 
 ## What is left
 
-A Redis edit that has had its step may still wait for its turn. If a memory snapshot is taken just then, and the edit is turned back only after the revert, the next in line gets the trace that it had in the lost past. That is reasoned, and has no test.
+A Redis edit that has had its step may still wait for its turn. If a memory snapshot is taken just then, and the edit is turned back only after the revert, the next in line can get the trace that it had in the lost past. That one's read must be of the home's very copy. That is reasoned, and has no test.
 To close it, an edit would take its step while it holds the key, as one that needs dots does.
 
 ## Other ideas
