@@ -73,7 +73,7 @@
 
 | Term | Meaning |
 |---|---|
-| **Dot** | The unique name of one added unit, one assigned value, one ticket of a lowering, or one object version: an actor and a counter. A dot is unseen, *live*, *superseded* or *dead*, and only moves in that order. A dead dot is a tombstone. A superseded dot was replaced by a `set`: it no longer counts, but still names its field. |
+| **Dot** | The unique name of one added unit, one assigned value, one ticket of a lowering, or one object version: an actor and a counter. A dot is unseen, *live*, *superseded* or *dead*, and only moves in that order. A dead dot is a tombstone. A superseded dot was replaced by a `set`, or offered for its line and never used: it no longer counts, but still names its field. |
 | **Actor** | The identity under which a node numbers dots. A node takes new actors whenever it might have forgotten a counter, as at every start. |
 | **Issuer** | The node that numbers a write's dots, normally the key's nearest owner. |
 | **Allocation** | The dots that an issuer gives to one write. |

@@ -89,3 +89,25 @@ pub(super) fn continuing(
         .chain(saving(Lane::SEQUENCE_BEGINS, begins));
     Row::killing(numbers).merge(&shadows)
 }
+
+#[cfg(test)]
+mod tests {
+    use cartwheel_causal::Actor;
+
+    use super::*;
+
+    /// The lost one had the second place, and so had another side's.
+    #[test]
+    fn a_lost_trace_does_not_make_up_for_another_sides_in_the_count() {
+        let next = |row: &Row, home: u64| {
+            Row::killing([row.next_trace(Actor::from_random(home << 60)).dots()])
+        };
+        let [listed, lost, other] = [1, 2, 3].map(|home| next(&Row::default(), home));
+        let after_the_lost = next(&lost, 2);
+        let row = Row::killing(saving(Lane::LAST_PLACE, 3))
+            .merge(&listed)
+            .merge(&after_the_lost);
+        assert!(is_unbroken_since(&listed, &row.merge(&lost)));
+        assert!(!is_unbroken_since(&listed, &row.merge(&other)));
+    }
+}
