@@ -63,3 +63,6 @@ That is one run of each. The first voided 121 offers and had a dozen issuers, an
 Each owner would have about 85 µs for that, which hashing and copying 100 KB would take by themselves. It needs a stored form in parts, each with its own digest.
 
 A row still has two runs for each unused offer, until the line goes. A context also has a gap for each write under way, so it can pass 4 KiB while owners stall.
+
+**On 600 real nodes it is far worse, and untraced.** In an overloaded cluster with client retries, a build from before these changes took a hot cart to a row of 253 KB and a context of 118 KB in 20 s. The row was not saved.
+Offers with idempotency keys are never voided, and each further home adds its lanes, so these changes cannot be assumed to cure that.
