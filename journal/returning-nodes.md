@@ -5,7 +5,7 @@
 **Decision.** A node that restarts in a busy cluster keeps its ports closed until it votes, for up to 30 s, and a data center's nodes open together.
 On a node with no idle time, pulls get a fiftieth of it, for up to 10 s. A strained source holds a pull to four floors, and sends rows without decoding them.
 
-Figures are single runs of nine one-core nodes, whose host took up to 60% of each core, for 30 to 70 ms at a time. So **no gain in latency was measured here**. They are counts, and shares of a thread's own time.
+Figures are single runs of nine one-core nodes, whose host took up to 60% of each core, for 30 to 70 ms at a time. So **trust no latency from it**, but only counts, and shares of a thread's own time.
 
 ## The problem
 
@@ -40,6 +40,7 @@ It opens when those stop, or when no sync is under way, since it may be unable t
 **Giving way** was first a quarter of the credit (`c9cf743d`). But answering a peer takes no credit, and a saturated source could then be pulled at four floors by two peers. So it became a share of time, by fixed prices.
 
 With all of these, at 5,000 a node and after an outage of 30 s, the data center opened 3.7 s after its start, and its first 2 s had a read p99 of 41 ms. The other two had 70 ms meanwhile, against 43 to 68 in the outage.
+After a cut of 24 s at that rate, all rows were fetched 5 s after the heal, and all hints released after 11.
 
 ## A busy node took its link for full
 
