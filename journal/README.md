@@ -220,6 +220,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Rows merge in place](merging-in-place.md): a merge costs what its delta does. Encoding and decoding still cost what the row does.
 - [Why hot rows are long](hot-rows.md): concurrent sets get a lane of their own, and unused dots no longer split a context.
 - [Ceilings on costs](ceilings-on-costs.md): a test counts what each kind of request takes.
+- [A busy entry's writes leave together](departures.md): a tenth less CPU for a node, for 2 to 8 ms of gathering. Why the loopback and convoys stay.
 - [A turn's writes are saved as one shipment](shipments.md): a ninth of the messages, whether writes are full or short. It splits where a replica tells them apart.
 - [What an operation costs](cost-of-an-operation.md): a longer turn and huge pages gave most of the gain, and new data structures gave little.
 

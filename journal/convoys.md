@@ -1,6 +1,6 @@
 # Batching the requests for a hot cart
 
-*2027-01-04. Status: current for writes. Reads now go in [ballots](ballots.md). It was not enough at 600 nodes: see [known
+*2027-01-04. Status: current for writes, which now also wait for [a departure](departures.md). Reads now go in [ballots](ballots.md). It was not enough at 600 nodes: see [known
 defects](../docs/known-issues.md#load-and-size).*
 
 **Decision.** When a coordinator has several requests waiting for one key, it sends them as one batch, which the code

@@ -78,7 +78,7 @@ impl Writing {
                 (self.errand).end(&mut local.peers, Some((home, tag)), true);
                 desk.write_convoys.arrived(local.now, &self.convoy);
                 self.decline_untaken(local, Outcome::SavedWithOtherDots);
-                self.answer(local, desk, home, &done);
+                self.answer(local, desk, home, done);
                 return Progress::Done;
             }
             serve::Reply::Again(page)
@@ -406,14 +406,17 @@ impl Writing {
     }
 
     /// Tells each writer that it is saved, unless it is amended.
-    fn answer(&mut self, local: &mut Local, desk: &mut Desk, home: NodeId, done: &Done) {
-        let &Done {
+    fn answer(&mut self, local: &mut Local, desk: &mut Desk, home: NodeId, mut done: Arc<Done>) {
+        let report = (done.findings.known.is_some())
+            .then(|| Arc::make_mut(&mut done).findings.known.take())
+            .flatten();
+        let Done {
             is_short,
             ref voters,
             has_passed_an_owner,
             turn,
             ref findings,
-        } = done;
+        } = *done;
         let convoy = &mut self.convoy;
         let owners = local.owners_of(&convoy.route.key);
         let degraded = is_short || (convoy.route.w > 1 && local.has_lost_most(&owners));
@@ -427,11 +430,11 @@ impl Writing {
             it.is_covered_by(voters)
                 || (!has_passed_an_owner && local.peers.link(it.node) == serve::Standing::Silent)
         };
-        let may_miss_a_holder = findings.known.is_some()
+        let may_miss_a_holder = report.is_some()
             && (self.holders.as_ref())
                 .is_none_or(|first| !first.iter().chain(&holders()).all(is_heard));
         let fields = (self.save.take()).map_or_else(SmallVec::new, |(it, _)| it.reported);
-        let mut reports = (findings.known.clone()).map_or_else(SmallVec::new, |it| {
+        let mut reports = report.map_or_else(SmallVec::new, |it| {
             at_each_turn(it, &convoy.riders, &fields)
         });
         let known = reports.last().cloned();
