@@ -66,3 +66,4 @@ A row still has two runs for each unused offer, until the line goes. A context a
 
 **On 600 real nodes it is far worse, and untraced.** In an overloaded cluster with client retries, a build from before these changes took a hot cart to a row of 253 KB and a context of 118 KB in 20 s. The row was not saved.
 Offers with idempotency keys are never voided, and each further home adds its lanes, so these changes cannot be assumed to cure that.
+With them, and 1,000 writes a second through 600 nodes, a context had 2,077 bytes after a stall. Its largest part was 311 gaps in one issuer's lanes, from offers whose writes had not come. That is where to look next.
