@@ -349,3 +349,11 @@ and the cluster began with 180,000 hints. This time it began with none.) **Admis
 - Requests stay in flight after their clients have gone: 105,000 about 40 s after the load ended, and 61,000 about 2 minutes after it. 142 remained after 12 minutes. None was counted as abandoned at 40 s.
   The nodes that held most had 75 to 104 MB of their 134 MB common client pool in use, and the nodes counted 284,000 oversized reads. `outstanding_keys` stayed at 298,000.
 - The 5 s profiles were taken only after the load had ended, when the nodes were nearly idle, so they do not explain the slow period.
+
+## 600 nodes on the channel
+
+**The question, written before any machine was borrowed.** What do real links and 600 members add to what one machine shows, and does the overload
+in which 316 carts read wrong still give a wrong read? One machine cannot say: 32 cores carry 600 idle nodes, but not their load, and its overloads of 120 nodes
+showed no wrong read. So the smallest cluster that answers is the one that showed them: fifteen 8-core servers, and five machines for the load.
+
+**The question for the second borrowing.** The first collapsed three times. Do the cures end that, and which of them is needed? Ninety simulated nodes show the holders spreading, but not the collapse.

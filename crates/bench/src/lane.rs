@@ -205,6 +205,10 @@ impl Lane {
                     Outcome::Wrong(why) if is_last || !(may_lag || answer.degraded) => {
                         tally.wrong(format!("in the audit, {why}"));
                     }
+                    Outcome::Wrong(why) if !answer.degraded => {
+                        tally.stale_audit(&why);
+                        carts.push(index);
+                    }
                     _ if is_last => tally.refused(answer),
                     _ => carts.push(index),
                 },

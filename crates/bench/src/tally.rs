@@ -116,6 +116,9 @@ counts! {
     unmetered_nodes,
     audited_carts,
     exactly_audited_carts,
+    /// The audit's reads that were wrong without saying `degraded`, and were made again in case hints were on their way.
+    /// With every node in reach and quorums that overlap, each is a stale read.
+    stale_audits,
 }
 
 impl Counts {
@@ -211,6 +214,13 @@ impl Tally {
         self.counts.wrong += 1;
         if self.counts.wrong <= MOST_EXAMPLES as u64 {
             self.examples.insert(0, format!("wrong: {why}"));
+        }
+    }
+
+    pub(crate) fn stale_audit(&mut self, why: &str) {
+        self.counts.stale_audits += 1;
+        if self.counts.stale_audits <= 3 {
+            self.examples.push(format!("stale in the audit: {why}"));
         }
     }
 

@@ -108,6 +108,11 @@ impl fmt::Display for Verdict {
         for anomaly in self.anomalies.iter().take(LISTED) {
             writeln!(f, "{anomaly}")?;
         }
+        if self.anomalies.len() > LISTED {
+            for alike in self.anomalies.chunk_by(|a, b| a.kind == b.kind) {
+                writeln!(f, "in all, {:?}: {}", alike[0].kind, alike.len())?;
+            }
+        }
         let c = &self.coverage;
         writeln!(f, "anomalies: {}", self.anomalies.len())?;
         writeln!(

@@ -134,8 +134,8 @@ pub fn run(args: &Args) -> Result<()> {
         .fold(0.0, f64::max) as u64
         >> 20;
     println!(
-        "\n{} wrong, {} refused, {} unanswered; {} carts audited; largest node {largest_mib} MiB",
-        counts.wrong, counts.refused, counts.unanswered, counts.audited_carts
+        "\n{} wrong, {} refused, {} unanswered; {} carts audited, with {} stale reads; largest node {largest_mib} MiB",
+        counts.wrong, counts.refused, counts.unanswered, counts.audited_carts, counts.stale_audits
     );
     if let Some(path) = &args.plot {
         fs::write(path, plot(&run, &tally.windows, &args.stretches).to_svg()?)?;

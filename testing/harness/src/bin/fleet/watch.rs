@@ -87,6 +87,9 @@ pub struct Reading {
     pub stall: f64,
     /// The nodes that answered, by name.
     pub nodes: BTreeMap<String, Figures>,
+    /// Every series but the histograms' buckets, summed over those nodes, for tracing what went wrong. Zeros are left out.
+    #[serde(default)]
+    pub series: Figures,
 }
 
 pub fn run(args: &Args) -> Result<()> {
@@ -105,10 +108,12 @@ pub fn run(args: &Args) -> Result<()> {
             busy: busy_seconds()?,
             stall,
             nodes: BTreeMap::new(),
+            series: Figures::new(),
         };
         for &(name, address) in &nodes {
             if let Ok(metrics) = Client::new(address, TIMEOUT).metrics() {
                 reading.nodes.insert(name.into(), kept(&metrics));
+                add_series(&mut reading.series, &metrics);
             }
         }
         println!("{}", serde_json::to_string(&reading)?);
@@ -125,6 +130,19 @@ fn kept(metrics: &Metrics) -> Figures {
     KEPT.iter()
         .filter_map(|&(short, name, labels)| Some((short.into(), metrics.sum(name, labels)?)))
         .collect()
+}
+
+fn add_series(sums: &mut Figures, metrics: &Metrics) {
+    for sample in metrics.samples() {
+        if sample.value.is_normal()
+            && !sample.name.ends_with("_bucket")
+            && sample.name != "cartwheel_info"
+        {
+            *sums
+                .entry(format!("{}{{{}}}", sample.name, sample.labels))
+                .or_default() += sample.value;
+        }
+    }
 }
 
 fn longest_stall_until(unix_seconds: u64) -> Result<Duration> {
