@@ -11,9 +11,13 @@
 mod chunks;
 
 use std::collections::BTreeSet;
+use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use cartwheel_storage::Elsewhere;
+use futures_util::TryStreamExt;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as Place;
@@ -188,6 +192,30 @@ impl Bucket {
         self.fetch_files(name, manifest, to, |it| it.components().count() == 1)
     }
 
+    /// The same without its tables and its log, which can then be read as they are needed.
+    pub fn fetch_frame(
+        self: Arc<Self>,
+        name: &str,
+        manifest: Manifest,
+        to: &Path,
+    ) -> Result<Elsewhere> {
+        self.fetch_files(name, &manifest, to, |it| !Elsewhere::is_bulk(it))?;
+        let paths = manifest.files.iter().map(|it| it.path.clone());
+        Ok(Elsewhere {
+            files: paths.filter(|it| Elsewhere::is_bulk(it)).collect(),
+            fetch: Box::new(move |path| {
+                (self.contents(&manifest, path)).map_err(|it| io::Error::other(format!("{it:#}")))
+            }),
+        })
+    }
+
+    fn contents(&self, manifest: &Manifest, path: &Path) -> Result<Vec<u8>> {
+        let file = manifest.files.iter().find(|it| it.path == path);
+        let place = self.place(&[CHUNKS, &manifest.cluster, &manifest.node]);
+        let chunks = chunks::read(&*self.store, &place, &file.context("no such file")?.chunks);
+        self.runtime.block_on(chunks.map_ok(Vec::from).try_concat())
+    }
+
     fn fetch_files(
         &self,
         name: &str,
@@ -202,12 +230,8 @@ impl Bucket {
             ..
         } = manifest;
         let place = self.place(&[CHUNKS, cluster, node]);
-        self.runtime.block_on(chunks::fetch(
-            &*self.store,
-            &place,
-            files.iter().filter(|it| is_wanted(&it.path)),
-            to,
-        ))?;
+        self.runtime
+            .block_on(chunks::fetch(&*self.store, &place, files, is_wanted, to))?;
         if let Some(coverage) = self.read(&[name, node, COVERAGE_FILE])? {
             std::fs::write(to.join(COVERAGE_FILE), coverage)?;
         }

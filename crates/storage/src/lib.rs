@@ -43,6 +43,6 @@ pub use engine::{Options, Stats};
 pub use files::{copy_synced, rename as rename_synced};
 pub use original::Reread;
 pub use scrub::Scrubbed;
-pub use stopped::StoppedDisk;
+pub use stopped::{Elsewhere, StoppedDisk};
 pub use storage::{BackupError, Storage};
 pub use verify::verify;

@@ -322,10 +322,16 @@ pub struct Record {
 
 impl Contents {
     pub fn read(folder: &Path, bad: &BadSectors) -> io::Result<Self> {
-        let files = files::list(folder, is_log)?;
+        Self::of(files::list(folder, is_log)?, |path| bad.read(path))
+    }
+
+    pub fn of(
+        files: Vec<PathBuf>,
+        read: impl Fn(&Path) -> io::Result<Vec<u8>>,
+    ) -> io::Result<Self> {
         let (mut records, mut cut_short) = (Vec::new(), false);
         for (file, path) in files.iter().enumerate() {
-            let (bytes, salt) = (Bytes::from(bad.read(path)?), salt_of(path));
+            let (bytes, salt) = (Bytes::from(read(path)?), salt_of(path));
             cut_short |= bytes.len() < 2 * PAGE;
             for start in (0..bytes.len()).step_by(PAGE) {
                 if let Some(record) = Record::parse(bytes.slice(start..), salt, file) {

@@ -116,6 +116,15 @@ impl Tables {
         })
     }
 
+    /// The same, though tables may be missing. A read that needs one fails and names it, and succeeds once it is there.
+    pub fn open_incomplete(folder: &Path, options: &Options) -> Result<Self, DiskError> {
+        Self::around(options, |mut tuning| {
+            tuning.set_paranoid_checks(false);
+            DB::open_for_read_only(&tuning, folder, false)
+                .map_err(|error| classify_opening(folder, error))
+        })
+    }
+
     pub fn mark(&self) -> Result<Mark, DiskError> {
         let mark = self.db.get_pinned(MARK_KEY).map_err(classify)?;
         mark.and_then(|mark| Mark::decode(&mark))

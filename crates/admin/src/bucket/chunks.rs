@@ -7,8 +7,9 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use futures_util::stream::{self, FuturesUnordered};
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::{Stream, StreamExt, TryStreamExt};
 use object_store::path::Path as Place;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
@@ -23,7 +24,7 @@ const AT_ONCE: usize = 4;
 #[derive(Serialize, Deserialize)]
 pub(super) struct File {
     pub path: PathBuf,
-    chunks: Vec<String>,
+    pub chunks: Vec<String>,
 }
 
 fn name_of(chunk: &[u8]) -> String {
@@ -92,10 +93,30 @@ pub(super) async fn keep_only(
     Ok(deleted.try_for_each(async |_| Ok(())).await?)
 }
 
+/// A file's contents. Every chunk is checked against its hash.
+pub(super) fn read<'a>(
+    store: &'a dyn ObjectStore,
+    place: &'a Place,
+    chunks: &'a [String],
+) -> impl Stream<Item = Result<Bytes>> + Unpin + 'a {
+    let get = move |name: &'a String| async move {
+        let stored = store.get(&place.clone().join(&**name)).await?;
+        let chunk = stored.bytes().await?;
+        ensure!(
+            name_of(&chunk) == *name,
+            "the chunk {place}/{name} is damaged"
+        );
+        Ok(chunk)
+    };
+    stream::iter(chunks).map(get).buffered(AT_ONCE)
+}
+
+/// Of the files that are not wanted, it makes only the folders.
 pub(super) async fn fetch(
     store: &dyn ObjectStore,
     place: &Place,
-    files: impl Iterator<Item = &File>,
+    files: &[File],
+    is_wanted: fn(&Path) -> bool,
     to: &Path,
 ) -> Result<()> {
     let mut folders = HashSet::new();
@@ -116,22 +137,10 @@ pub(super) async fn fetch(
                 .take_while(|it| it.starts_with(to))
                 .map(Path::to_owned),
         );
-        let get = async |name: &String| -> Result<_> {
-            let chunk = store
-                .get(&place.clone().join(&**name))
-                .await?
-                .bytes()
-                .await?;
-            ensure!(
-                name_of(&chunk) == *name,
-                "the chunk {place}/{name} is damaged"
-            );
-            Ok(chunk)
-        };
-        let (mut file, mut coming) = (
-            fs::File::create_new(&target)?,
-            stream::iter(chunks).map(&get).buffered(AT_ONCE),
-        );
+        if !is_wanted(path) {
+            continue;
+        }
+        let (mut file, mut coming) = (fs::File::create_new(&target)?, read(store, place, chunks));
         while let Some(chunk) = coming.try_next().await? {
             file.write_all(&chunk)?;
         }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use cartwheel_admin::{BACKUP_ID_FILE, BACKUP_TIME_FILE, COVERAGE_FILE};
 use cartwheel_protocol::Timestamp;
-use cartwheel_storage::StoppedDisk;
+use cartwheel_storage::{Elsewhere, StoppedDisk};
 
 use super::first_formats::FirstFormats;
 
@@ -15,7 +15,10 @@ use super::first_formats::FirstFormats;
 const DEEPEST: usize = 3;
 
 /// Gives at least one, and the time of their backup if they say.
-pub fn open(given: &[PathBuf]) -> Result<(Vec<StoppedDisk>, Option<Timestamp>)> {
+pub fn open(
+    given: &[PathBuf],
+    mut bulk: BTreeMap<PathBuf, Elsewhere>,
+) -> Result<(Vec<StoppedDisk>, Option<Timestamp>)> {
     let mut paths = BTreeSet::new();
     for folder in given {
         let found =
@@ -51,8 +54,8 @@ pub fn open(given: &[PathBuf]) -> Result<(Vec<StoppedDisk>, Option<Timestamp>)> 
     _ = rlimit::increase_nofile_limit(u64::MAX);
     let mut disks = BTreeMap::<String, (&Path, StoppedDisk)>::new();
     for path in &paths {
-        let disk =
-            StoppedDisk::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let disk = StoppedDisk::open_with(path, bulk.remove(path))
+            .with_context(|| format!("cannot read {}", path.display()))?;
         if !FirstFormats::ALL.contains(&disk.format) {
             cartwheel_storage::check_format(path)?;
         }

@@ -1,16 +1,20 @@
 //! The copies of a backup in an object store, fetched to be read.
 
-use std::collections::BTreeSet;
-use std::path::Path;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use cartwheel_admin::bucket::Bucket;
 use cartwheel_ring::{Key, SLOTS};
+use cartwheel_storage::Elsewhere;
 use tempfile::TempDir;
 
 pub struct Fetched {
     /// It has a directory for each node.
     pub folder: TempDir,
+    /// What each of those directories lacks.
+    pub bulk: BTreeMap<PathBuf, Elsewhere>,
     /// The nodes whose copies were left out, since they have no row where the keys lie.
     pub needless: Vec<String>,
     /// Those of the keys.
@@ -20,12 +24,14 @@ pub struct Fetched {
 /// Fetches `URL/NAME` into a folder in `beside`. With `keys`, it takes only the copies that may have one.
 pub fn fetch(address: &Path, keys: Option<&[Key]>, beside: &Path) -> Result<Fetched> {
     let (bucket, [name]) = Bucket::above(address)?;
+    let bucket = Arc::new(bucket);
     let mut fetched = Fetched {
+        bulk: BTreeMap::new(),
         folder: TempDir::with_prefix_in("cartwheel-backup-", beside)?,
         needless: Vec::new(),
         partitions: None,
     };
-    let mut spare = None;
+    let (mut needed, mut spare) = (Vec::new(), None);
     for node in bucket.folders(&[&name])? {
         let Some(manifest) = bucket.manifest(&name, &node)? else {
             continue;
@@ -40,16 +46,22 @@ pub fn fetch(address: &Path, keys: Option<&[Key]>, beside: &Path) -> Result<Fetc
             fetched.needless.push(node);
             spare = Some(manifest);
         } else {
-            let to = fetched.folder.path().join(&node);
-            (bucket.fetch(&name, &manifest, &to))
-                .with_context(|| format!("cannot fetch the copy of {node}"))?;
+            needed.push(manifest);
         }
     }
     // Some copy must say who the members were.
-    let is_empty = || Ok::<_, std::io::Error>(fetched.folder.path().read_dir()?.next().is_none());
-    if let Some(manifest) = spare.filter(|_| is_empty().unwrap_or(true)) {
-        bucket.fetch(&name, &manifest, &fetched.folder.path().join("spare"))?;
+    needed.extend(spare.filter(|_| needed.is_empty()));
+    ensure!(
+        !needed.is_empty(),
+        "there is no backup at {}",
+        address.display()
+    );
+    let folder = fetched.folder.path().canonicalize()?;
+    for (place, manifest) in needed.into_iter().enumerate() {
+        let (node, to) = (manifest.node.clone(), folder.join(place.to_string()));
+        let bulk = (bucket.clone().fetch_frame(&name, manifest, &to))
+            .with_context(|| format!("cannot fetch the copy of {node}"))?;
+        fetched.bulk.insert(to, bulk);
     }
-    ensure!(!is_empty()?, "there is no backup at {}", address.display());
     Ok(fetched)
 }

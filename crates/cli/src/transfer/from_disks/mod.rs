@@ -56,7 +56,7 @@ impl FromDisks {
         mut each: impl FnMut(Record) -> Result<()>,
     ) -> Result<bool> {
         let has_only_keys = self.prefix.is_empty() && !self.key.is_empty();
-        let fetched = match &self.from_backup[..] {
+        let mut fetched = match &self.from_backup[..] {
             [address] if is_url(address) => {
                 let keys = self.key.iter().flat_map(|it| {
                     [Space::Cart, Space::Object].map(|space| Key::new(space, it.as_bytes()))
@@ -71,7 +71,11 @@ impl FromDisks {
             _ => None,
         };
         let folders = fetched.as_ref().map(|it| vec![it.folder.path().to_owned()]);
-        let (opened, time) = directories::open(folders.as_ref().unwrap_or(&self.from_backup))?;
+        let bulk = fetched.as_mut().map(|it| std::mem::take(&mut it.bulk));
+        let (opened, time) = directories::open(
+            folders.as_ref().unwrap_or(&self.from_backup),
+            bulk.unwrap_or_default(),
+        )?;
         let only = fetched.as_ref().and_then(|it| it.partitions.as_ref());
         let is_needed = |member: &String| fetched.iter().all(|it| !it.needless.contains(member));
         let needed = |members: Vec<String>| members.into_iter().filter(is_needed).collect();

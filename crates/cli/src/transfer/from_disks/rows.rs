@@ -27,7 +27,10 @@ pub fn for_each_row(
     mut each: impl FnMut(&[u8], &Copies) -> Result<()>,
 ) -> Result<()> {
     let (mut gauge, mut rows) = (Gauge::new(activity)?, 0u64);
-    let partitions = count_partitions(disks)?;
+    let partitions = match only.and_then(|it| it.last()) {
+        Some(last) => f64::from(*last) + 1.0,
+        None => count_partitions(disks)?,
+    };
     let mut waiting = BTreeMap::<Vec<u8>, Vec<_>>::new();
     let start_of = |partition: u16| [&[ROWS][..], &partition.to_be_bytes()].concat();
     let starts = only.map_or(vec![vec![ROWS]], |it| {
