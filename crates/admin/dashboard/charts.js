@@ -6,27 +6,33 @@ const SHORTEST_SPAN_MS = 60_000;
 const LONGEST_SPAN_MS = 1_800_000;
 /** Readings further apart than this are not joined: the page was hidden, or the node was down. */
 const GAP_MS = 8_000;
+/** A node that is less far behind counts as settled. */
+const FAR_BEHIND_SECONDS = 10;
 const DC_TONES = 6;
 const MARGIN = { top: 8, right: 46, bottom: 18 };
+
+const tone = (index) => `dc-${index % DC_TONES}`;
 
 let history = [];
 
 /** Replaces the readings with what the nodes remember. */
 export function recall({ period_seconds: seconds, periods }) {
   const now = performance.now();
-  history = periods.map(({ ended_seconds_ago: ago, reads, writes, datacenters: dcs }) => (
-    { at: now - 1000 * ago, reads, writes, dcs, lasts: 1000 * seconds }
+  history = periods.map(({ ended_seconds_ago: ago, reads, writes, datacenters: dcs, behind_seconds: behind }) => (
+    { at: now - 1000 * ago, reads, writes, dcs, behind, lasts: 1000 * seconds }
   ));
 }
 
 export function drawCharts(overview) {
   const now = performance.now();
   const dcs = overview.datacenters.map(({ reads, writes }) => ({ reads, writes }));
+  const behind = overview.datacenters.map((dc) => dc.behind_seconds);
   history = history.filter((reading) => now - reading.at < LONGEST_SPAN_MS);
-  history.push({ at: now, reads: overview.reads, writes: overview.writes, dcs, lasts: 0 });
+  history.push({ at: now, reads: overview.reads, writes: overview.writes, dcs, behind, lasts: 0 });
   drawThroughput(overview);
   drawLatency(overview, "reads", 50);
   drawLatency(overview, "writes", 100);
+  drawBehind(overview);
 }
 
 function drawThroughput({ reads, writes, datacenters }) {
@@ -55,10 +61,20 @@ function drawLatency({ datacenters }, kind, limit) {
   figure.replaceChildren(millis(worst), html("small", {}, verdict));
   figure.classList.toggle("over", worst > limit);
 
-  const tone = (index) => `dc-${index % DC_TONES}`;
   const line = (_, index) => ({ tone: tone(index), value: (reading) => reading.dcs[index]?.[kind].p99_ms ?? null });
   plot($(`#${kind} svg`), (ms) => `${count(ms)} ms`, limit, datacenters.map(line));
   $(`#${kind} .legend`).replaceChildren(...datacenters.map((dc, index) => key(tone(index), dc.name, millis(dc[kind].p99_ms))));
+}
+
+/** It is shown only while the history has a data center that was far behind. */
+function drawBehind({ datacenters }) {
+  $("#behind").hidden = !history.some(({ behind }) => behind.some((seconds) => seconds >= FAR_BEHIND_SECONDS));
+  if ($("#behind").hidden) return;
+  const line = (_, index) => ({ tone: tone(index), value: (reading) => reading.behind[index] ?? null });
+  plot($("#behind svg"), duration, null, datacenters.map(line));
+  const figure = ({ behind_seconds: behind, seconds_left: left }) =>
+    behind === null ? "unreachable" : `${duration(behind)}${behind && left ? `, about ${duration(left)} to go` : ""}`;
+  $("#behind .legend").replaceChildren(...datacenters.map((dc, index) => key(tone(index), dc.name, figure(dc))));
 }
 
 function plot(chart, label, limit, series) {

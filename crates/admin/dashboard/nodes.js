@@ -7,6 +7,7 @@ const MOST_TILES = 12;
 const STATES = {
   settled: "settled",
   holding_hints: "holding hints",
+  sending: "sending",
   catching_up: "catching up",
   moving: "moving",
   leaving: "leaving",
@@ -90,6 +91,7 @@ function drawChosen(node) {
       ["write p99", millis(node.writes.p99_ms)],
       ["hints", count(vitals.backlog.hints)],
       ["catching up", count(vitals.backlog.catching_up)],
+      ["behind", duration(vitals.behind_seconds)],
       ["pace", vitals.pacing.enabled ? `${bytes(vitals.pace_bytes_per_second)}/s` : "off"],
       ["up for", duration(vitals.uptime_seconds)],
       ["version", vitals.version],

@@ -155,6 +155,16 @@ pub(crate) fn judge(overview: &Overview) -> Health {
             );
         }
     }
+    for dc in &overview.datacenters {
+        if let Some(lag) = dc.behind_seconds.filter(|it| *it >= FAR_BEHIND.as_secs()) {
+            let left = (dc.seconds_left).map(|it| format!(", with about {it} s to go"));
+            let left = left.unwrap_or_default();
+            note(
+                Level::Settling,
+                format!("Data center {} is up to {lag} s behind{left}.", dc.name),
+            );
+        }
+    }
     let has_wrong_tokens = |node: &&Node| {
         node.vitals
             .iter()
@@ -192,6 +202,11 @@ pub(crate) fn judge(overview: &Overview) -> Health {
             in_state(State::CatchingUp).collect(),
             "Catching up",
         ),
+        (
+            Level::Settling,
+            in_state(State::Sending).collect(),
+            "Sending what others have missed",
+        ),
     ] {
         if !nodes.is_empty() {
             note(
@@ -219,17 +234,6 @@ pub(crate) fn judge(overview: &Overview) -> Health {
         note(Level::Failing, advice.into());
     }
     for dc in &overview.datacenters {
-        let lags = dc
-            .nodes
-            .iter()
-            .flat_map(|it| &it.vitals)
-            .map(|it| it.behind_seconds);
-        if let Some(lag) = lags.max().filter(|it| *it >= FAR_BEHIND.as_secs()) {
-            note(
-                Level::Settling,
-                format!("Data center {} is up to {lag} s behind.", dc.name),
-            );
-        }
         if let Some(reason) = coming_or_going(dc, overview) {
             note(
                 Level::Settling,

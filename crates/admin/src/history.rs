@@ -32,6 +32,8 @@ pub(crate) struct Sample {
     end: u64,
     reads: Recent,
     writes: Recent,
+    #[serde(default)]
+    behind_seconds: u64,
 }
 
 /// A node's samples, oldest first.
@@ -67,11 +69,18 @@ impl Admin {
                 between(&earlier.reads, &later.reads),
                 between(&earlier.writes, &later.writes),
             );
+            let behind = self.handle.with_node(|node, _| node.status().behind).await;
+            let behind_seconds = behind.unwrap_or_default().as_secs();
             let mut samples = self.samples.lock().unwrap();
             if samples.len() == PERIODS_KEPT {
                 samples.pop_front();
             }
-            samples.push_back(Sample { end, reads, writes });
+            samples.push_back(Sample {
+                end,
+                reads,
+                writes,
+                behind_seconds,
+            });
             earlier = later;
         }
     }
@@ -118,10 +127,15 @@ fn add_up(roll: &Roll<Box<RawValue>>, datacenters: &[String], now_seconds: u64) 
                 writes: Recent::flow_over(PERIOD_SECONDS, chosen.map(|(_, sample)| &sample.writes)),
             }
         };
+        let behind = |dc: &String| {
+            let chosen = samples.iter().filter(|(it, _)| it == dc);
+            chosen.map(|(_, sample)| sample.behind_seconds).max()
+        };
         (!samples.is_empty()).then(|| Period {
             ended_seconds_ago: now_seconds - end * PERIOD_SECONDS,
             load: load(None),
             datacenters: datacenters.iter().map(|dc| load(Some(dc))).collect(),
+            behind_seconds: datacenters.iter().map(behind).collect(),
         })
     };
     let latest = now_seconds / PERIOD_SECONDS;

@@ -152,6 +152,7 @@ impl Page {
             ("founded", "1 once the node knows that its member list is the real cluster's", status.founded.into()),
             ("settled", "1 if the node has nothing to catch up on, hand off or move", status.settled.into()),
             ("behind_seconds", "At most how old the changes are that it is pulling from other nodes, but no more than its uptime", status.behind.as_secs()),
+            ("catch_up_seconds", "How long pulling those changes will take at the recent pace, or 0 if no pull has shown a pace", status.time_left.map_or(0, |it| it.as_secs() + 1)),
             ("disk_works", "0 while the disk has failed or hangs, and the node confirms no write", status.disk_works.into()),
             ("disk_full", "1 while the disk is short of room, and the node stores no write", status.disk_is_full.into()),
             ("owned_partitions", "Partitions that this node owns", status.owned_partitions as u64),

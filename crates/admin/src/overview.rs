@@ -124,10 +124,13 @@ fn summarise(
         // Shorter names first puts east-9 before east-10.
         local.sort_by_key(|(_, member)| (member.name.len(), &member.name));
         let load = load(local.iter().filter_map(|(id, _)| reports.get(id)));
+        let vitals = || (local.iter()).filter_map(|(id, _)| Some(&reports.get(id)?.vitals));
         Datacenter {
             name: name.clone(),
             owns_nothing: ring.datacenters().role_of(name) == Role::Idle,
             load,
+            behind_seconds: vitals().map(|it| it.behind_seconds).max(),
+            seconds_left: vitals().filter_map(|it| it.seconds_left).max(),
             nodes: local.iter().map(node).collect(),
         }
     };
@@ -189,6 +192,7 @@ fn state_of_reachable(member: &Member, vitals: &Vitals) -> State {
             hints: 1..,
             ..
         } => State::HoldingHints,
+        Backlog { catching_up: 0, .. } if vitals.sending => State::Sending,
         _ => State::CatchingUp,
     }
 }

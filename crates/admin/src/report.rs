@@ -59,6 +59,8 @@ impl Admin {
             settled: status.settled,
             lacks_rows: status.lacks_rows,
             behind_seconds: status.behind.as_secs(),
+            seconds_left: status.time_left.map(|it| it.as_secs() + 1),
+            sending: status.is_sending,
             holds_for_others: Some(status.holds_for_others)
                 .filter(|_| status.founded && status.disk_works),
             holed_partitions: status.holed_partitions as u64,

@@ -170,6 +170,7 @@ fn describe(state: State) -> String {
         State::Leaving => style("leaving").magenta(),
         State::Moving => style("moving").magenta(),
         State::CatchingUp => style("catching up").blue(),
+        State::Sending => style("sending").cyan(),
         State::HoldingHints => style("holding hints").green(),
         State::Settled => style("settled").green(),
     };

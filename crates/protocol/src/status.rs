@@ -26,6 +26,10 @@ pub struct Status {
     pub lacks_rows: bool,
     /// At most how old the changes are that it is pulling, but no more than its uptime.
     pub behind: Duration,
+    /// Until its longest pull ends, at the recent pace.
+    pub time_left: Option<Duration>,
+    /// A member that has been away has yet to pull what changed here meanwhile. The node is then not settled.
+    pub is_sending: bool,
     pub disk_works: bool,
     /// The node serves reads and hands rows over, and stores no more.
     pub disk_is_full: bool,
@@ -152,6 +156,8 @@ pub(crate) fn of(
         lacks_rows: background.lacks_rows(local)
             || repair.lacks_rows(&local.store, &local.partitions, |it| local.is_reachable(it)),
         behind: repair.behind(local.now, |it| local.is_reachable(it)),
+        time_left: repair.time_left(|it| local.is_reachable(it)),
+        is_sending: repair.returning().any(|it| local.is_reachable(it)),
         disk_works: local.store.is_open(),
         disk_is_full: local.store.is_full(),
         members_untold: background.members_untold(),
@@ -238,7 +244,7 @@ pub(crate) fn of(
         || status.behind >= FAR_BEHIND
         || is_coming_or_going(local)
         || local.partitions.pairs.is_parting()
-        || repair.returning().any(|it| local.is_reachable(it));
+        || status.is_sending;
     status.settled = status.founded
         && status.disk_works
         && !status.disk_is_full

@@ -81,6 +81,11 @@ pub struct Vitals {
     /// At most how old the changes are that it is pulling from other nodes, but no more than its uptime.
     #[serde(default)]
     pub behind_seconds: u64,
+    /// Until it has pulled those, at the recent pace. Null unless that takes long enough to show a pace.
+    pub seconds_left: Option<u64>,
+    /// A member that has been away has yet to pull what changed here meanwhile.
+    #[serde(default)]
+    pub sending: bool,
     /// It may hold degraded writes of partitions that it does not own. Null if it cannot tell, or until an upgrade from 0.2 is finished.
     pub holds_for_others: Option<bool>,
     /// Partitions in which it cannot vote, because a saved write may be only in files that some node's salvage could not read.

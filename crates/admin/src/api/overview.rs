@@ -100,6 +100,10 @@ pub struct Datacenter {
     pub owns_nothing: bool,
     #[serde(flatten)]
     pub load: Load,
+    /// The most of any of its nodes. Null if none replied.
+    pub behind_seconds: Option<u64>,
+    /// Likewise, of those that can tell.
+    pub seconds_left: Option<u64>,
     pub nodes: Vec<Node>,
 }
 
@@ -145,6 +149,8 @@ pub enum State {
     Leaving,
     Moving,
     CatchingUp,
+    /// It lacks nothing, and a member that has been away is pulling from it.
+    Sending,
     HoldingHints,
     Settled,
 }
@@ -182,6 +188,9 @@ pub struct Period {
     pub load: Load,
     /// In the same order as the overview's.
     pub datacenters: Vec<Load>,
+    /// Of each of those, at the period's end.
+    #[serde(default)]
+    pub behind_seconds: Vec<Option<u64>>,
 }
 
 /// One kind of background work, added up over the nodes that replied.

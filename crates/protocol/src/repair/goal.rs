@@ -29,6 +29,10 @@ impl Goal {
         }
     }
 
+    pub fn commits_after(&self, commit: Commit) -> Option<u64> {
+        Some(self.head?.place.saturating_sub(commit.place))
+    }
+
     pub fn is_reached_by(&self, page: &News) -> bool {
         page.run == self.run && self.head.is_some() && page.through >= self.head
     }

@@ -448,6 +448,10 @@ impl Repair {
         (sources.map(|(id, _)| self.lags.behind(*id, now)).max()).unwrap_or_default()
     }
 
+    pub fn time_left(&self, is_reachable: impl Fn(NodeId) -> bool) -> Option<Duration> {
+        self.lags.time_left(is_reachable)
+    }
+
     /// Whether it has stopped only to give clients a turn.
     pub fn is_in_a_hurry(&self) -> bool {
         self.is_busy && self.walks.has_slice_ready()

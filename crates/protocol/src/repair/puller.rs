@@ -67,6 +67,10 @@ impl Puller {
         self.round.as_ref().is_some_and(Round::is_behind)
     }
 
+    pub fn commits_left(&self) -> Option<u64> {
+        self.round.as_ref()?.commits_left()
+    }
+
     pub fn has_found_rows(&self) -> bool {
         self.round.as_ref().is_some_and(|it| it.has_found_rows)
     }

@@ -50,6 +50,8 @@ pub(super) struct Round {
     /// The last page was not the end.
     is_behind: bool,
     goal: Option<Goal>,
+    /// The end of the last page of the log that it has all of.
+    passed: Option<Commit>,
     stage: Stage,
 }
 
@@ -125,12 +127,17 @@ impl Round {
             has_found_rows: false,
             is_behind: false,
             goal: None,
+            passed: None,
             stage: Stage::Ready,
         }
     }
 
     pub fn is_behind(&self) -> bool {
         self.is_behind || matches!(self.stage, Stage::Paging(_))
+    }
+
+    pub fn commits_left(&self) -> Option<u64> {
+        self.goal.as_ref()?.commits_after(self.passed?)
     }
 
     pub fn fetches(&mut self) -> Option<&mut Fetches> {
@@ -236,6 +243,7 @@ impl Round {
         let Some(through) = page.through else {
             return;
         };
+        self.passed = Some(through);
         let known = &self.by_log - &page.unknown;
         for (cursor, partitions) in Vec::from_iter(turn.store.cursors(line.peer, &known)) {
             if page.is_last {

@@ -118,3 +118,33 @@ fn only_the_node_that_lacks_rows_says_that_it_is_behind_and_it_counts_the_outage
     assert_eq!(behind(&cluster), [0; 3]);
     assert!(cluster.node(AWAY).unwrap().status().settled);
 }
+
+#[test]
+fn a_node_that_is_behind_says_how_long_it_needs_and_its_sources_say_that_they_are_sending() {
+    let (mut cluster, mut keys) = (at_a_pace_of(16 << 10), new_carts());
+    let status = |cluster: &Cluster, host| cluster.node(host).unwrap().status();
+    shop(&mut cluster, 3, seconds(1), &mut keys);
+    cluster.run_for(seconds(60));
+    cluster.isolate(&[AWAY]);
+    shop(&mut cluster, 2, seconds(12), &mut keys);
+    cluster.mend_all();
+    cluster.run_for(seconds(15));
+    let is_sending = [0, 1, AWAY].map(|it| status(&cluster, it).is_sending);
+    assert_eq!(is_sending, [true, true, false]);
+
+    // It knows its pace once it has two pages.
+    for _ in 0..60 {
+        if status(&cluster, AWAY).time_left.is_none() {
+            cluster.run_for(seconds(1));
+        }
+    }
+    let (foreseen, since) = (status(&cluster, AWAY).time_left.unwrap(), cluster.now());
+    while !status(&cluster, AWAY).behind.is_zero() {
+        cluster.run_for(seconds(1));
+    }
+    let took = cluster.now() - since;
+    assert!(
+        took > seconds(10) && (took / 2..2 * took).contains(&foreseen),
+        "{foreseen:?} were foreseen, and it took {took:?}"
+    );
+}
