@@ -6,6 +6,7 @@
 //! The clock that the node's patience goes by leaves pauses out. It also runs slow while the node is **starved**, and mostly
 //! waits for a processor. All that the node asks for is then late, and its peers often share the machine or the overload. To
 //! turn to others, raise alarms and make holders would only add to the work. With a slow clock it does what a prompt node would.
+//! The same goes for a node that stays **saturated**, with never a moment to spare.
 
 use std::time::Duration;
 
@@ -16,6 +17,11 @@ use crate::timing::identity::{HICCUP, PAUSE};
 const STARVED_FROM: f64 = 0.5;
 /// The least rate of its clock.
 const SLOWEST: f64 = 1.0 / 128.0;
+
+/// A node is saturated if it runs, or waits for a processor, for more than this share of its time.
+const SATURATED_FROM: f64 = 0.85;
+/// Its clock is not slowed for so long, since bursts are common. After that its rate halves in each such time, and doubles twice as fast once it has time to spare.
+const BURST: Duration = Duration::from_millis(100);
 
 /// How many times a process has been paused. Two that differ have a pause between them.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,6 +34,8 @@ pub struct PauseDetector {
     next_tick: Time,
     /// The share of the time that counts as running.
     rate: f64,
+    /// The most that saturation leaves of that. It is above 1 while a burst may still pass.
+    ceiling: f64,
 }
 
 impl PauseDetector {
@@ -36,6 +44,7 @@ impl PauseDetector {
             epoch: PauseEpoch::default(),
             next_tick: now,
             rate: 1.0,
+            ceiling: 2.0,
         }
     }
 
@@ -54,9 +63,16 @@ impl PauseDetector {
         running
     }
 
+    /// The node has had no time to spare in this share of a `window`. Call it before [`Self::note_wait`].
+    pub(crate) fn note_load(&mut self, share: f64, window: Duration) {
+        let bursts = (window.as_millis() / BURST.as_millis()).clamp(1, 8) as i32;
+        let factor: f64 = if share > SATURATED_FROM { 0.5 } else { 4.0 };
+        self.ceiling = (self.ceiling * factor.powi(bursts)).clamp(SLOWEST, 2.0);
+    }
+
     /// The node has lately waited for a processor for this share of its time. Says whether that, or the last, makes it starved.
     pub(crate) fn note_wait(&mut self, share: f64) -> bool {
-        let rate = ((1.0 - share) / (1.0 - STARVED_FROM)).clamp(SLOWEST, 1.0);
+        let rate = ((1.0 - share) / (1.0 - STARVED_FROM)).clamp(SLOWEST, self.ceiling.min(1.0));
         std::mem::replace(&mut self.rate, rate).min(rate) < 1.0
     }
 
@@ -93,6 +109,17 @@ mod tests {
         assert_eq!(detector.observe(start, woken), millis(125));
         assert_eq!(detector.observe(woken, woken + millis(1)), millis(1));
         assert_eq!(detector.epoch_at(woken + millis(1)), after);
+    }
+
+    #[test]
+    fn a_burst_slows_no_clock_and_saturation_does_only_while_it_lasts() {
+        let mut detector = PauseDetector::new(Time::default());
+        let rates = [1.0, 0.8, 1.0, 1.0, 1.0, 1.0, 0.8, 0.8].map(|share| {
+            detector.note_load(share, BURST);
+            detector.note_wait(0.0);
+            detector.rate
+        });
+        assert_eq!(rates, [1.0, 1.0, 1.0, 0.5, 0.25, 0.125, 0.5, 1.0]);
     }
 
     #[test]

@@ -77,9 +77,18 @@ impl Node {
         }
     }
 
-    /// Tells the node for how long its thread has `waited` for a processor, in a `window` that ends `now`. Call it ten times a second,
+    /// Tells the node for how long its thread `ran`, and `waited` for a processor, in a `window` that ends `now`. Call it ten times a second,
     /// before any other event of that turn.
-    pub fn note_starvation(&mut self, now: Time, window: Duration, waited: Duration) {
+    pub fn note_starvation(
+        &mut self,
+        now: Time,
+        window: Duration,
+        ran: Duration,
+        waited: Duration,
+    ) {
+        // Lateness makes work for every member, which only a large cluster cannot bear.
+        let busy = (ran + waited) * u32::from(self.local.peers.is_large());
+        self.pauses.note_load(busy.div_duration_f64(window), window);
         if !self.pauses.note_wait(waited.div_duration_f64(window)) {
             return;
         }

@@ -23,7 +23,7 @@ use cartwheel_ring::{Key, NodeId, Partition};
 use smallvec::SmallVec;
 
 use super::peers::Life;
-use super::route::{Route, is_delayed};
+use super::route::{Route, STAND_INS, is_delayed};
 use super::{
     Duty, Item, Number, Outcome, Peers, Request, Save, Standing, Tag, Turn, Unanswered, Waiter,
     Wake,
@@ -621,13 +621,19 @@ impl Errand {
         let is_owed_time = age >= STAND_INS_PATIENCE
             && !is_held_to_owners
             && !route.may_be_swamped(turn)
-            && turn.peers.has_prompt(self.w, turn.view.present());
+            && route.has_prompt(turn, self.w, age);
+        let reach = if is_owed_time {
+            Route::reach(turn, age)
+        } else {
+            0
+        };
+        let may_be_home = is_owed_time && (reach > STAND_INS || route.few().contains(&me));
         let is_last_resort =
-            last.is_some_and(|it| it.is_stranded || (!is_save && age >= PATIENCE && is_owed_time));
+            last.is_some_and(|it| it.is_stranded || (!is_save && age >= PATIENCE && may_be_home));
         if is_last_resort {
             let is_here = last.is_some_and(|it| it.home == me)
                 || (is_save && visit(turn.peers, me).is_some());
-            return (!is_here && (is_owed_time || present.is_none())).then_some(me);
+            return (!is_here && (may_be_home || present.is_none())).then_some(me);
         }
         let is_better = |peers: &Peers, home| {
             standing(peers, home) == Standing::Prompt
@@ -660,11 +666,12 @@ impl Errand {
                     && peers.has_answered_since(home, self.began + LATE_ANSWER)
             };
             // This node can be a home even without a disk.
-            let own = (is_save && is_owed_time && visit(peers, me).is_none()).then_some(me);
+            let own = (is_save && may_be_home && visit(peers, me).is_none()).then_some(me);
             better = better
                 .or_else(|| {
                     route
                         .others()
+                        .take(if hopeful.is_none() { usize::MAX } else { reach })
                         .find(|it| is_better(peers, *it) || has_answered(*it))
                 })
                 .or(own);

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::{Audience, Concern, Duty, Standing, Turn, Wake};
 use crate::membership::View;
-use crate::timing::serve::{ALARM_AFTER, OWNERS_PATIENCE, PROBE_PAUSE};
+use crate::timing::serve::{ALARM_AFTER, HUNG_PATIENCE, OWNERS_PATIENCE, PROBE_PAUSE};
 use crate::timing::write::ANSWER_WITHIN;
 
 /// The neighbours of an owner that stand in for absent ones.
@@ -76,6 +76,27 @@ impl<'a> Route<'a> {
     /// The owners and the stand-ins.
     pub fn few(&self) -> Few {
         self.all().take(self.owners.len() + STAND_INS).collect()
+    }
+
+    /// How many of the [others](Self::others) a write may turn to because nodes are late. One beyond the stand-ins must tell every
+    /// member that it holds the write. In an overload that makes more nodes late, and each of their writes then finds further ones.
+    /// On the small side of a cut every write is late, and would only wait for more silent members there.
+    pub fn reach(turn: &mut Turn, age: Duration) -> usize {
+        let may_gain = age >= HUNG_PATIENCE || !turn.peers.is_on_a_small_side();
+        match may_gain && turn.peers.are_most_calm(turn.view.present()) {
+            true => usize::MAX,
+            false => STAND_INS,
+        }
+    }
+
+    /// Whether `w` nodes within that reach are prompt at storing.
+    pub fn has_prompt(&self, turn: &mut Turn, w: usize, age: Duration) -> bool {
+        let reach = Self::reach(turn, age);
+        let is_prompt = |it: &NodeId| turn.peers.stores_promptly(*it);
+        match reach {
+            STAND_INS => self.few().into_iter().filter(is_prompt).count() >= w,
+            _ => turn.peers.has_prompt(w, self.view.present()),
+        }
     }
 
     /// Some node is late. This finds out about those that would take its place, so that the waits for them run together.

@@ -151,7 +151,19 @@ impl Cluster {
         if self.is_awake(host) {
             let now = self.machines[host].clock.read(self.now);
             let process = self.machines[host].process.as_mut().expect("it is awake");
-            process.node.note_starvation(now, window, waited);
+            process
+                .node
+                .note_starvation(now, window, Duration::ZERO, waited);
+        }
+    }
+
+    /// The same for a node with a processor to itself. If it is busy now, it is taken to have been so throughout.
+    pub fn note_load(&mut self, host: Host, window: Duration) {
+        if self.is_awake(host) {
+            let now = self.machines[host].clock.read(self.now);
+            let process = self.machines[host].process.as_mut().expect("it is awake");
+            let ran = window * u32::from(process.inbox.busy_until > self.now);
+            (process.node).note_starvation(now, window, ran, Duration::ZERO);
         }
     }
 

@@ -80,6 +80,9 @@ pub struct Storm {
     /// Writes a second to the hot cart. The real one took 5000
     #[arg(long, default_value_t = 1000.0)]
     pub hot_writes: f64,
+    /// How many microseconds a node of the slow machine takes over each event
+    #[arg(long, default_value_t = 2000)]
+    pub slow_event: u64,
     /// Each node's share of a link, in percent of the real one [default: three times --scale, and up to 100]
     #[arg(long)]
     pub link_scale: Option<f64>,

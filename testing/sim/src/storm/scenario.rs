@@ -8,11 +8,12 @@ use fastrand::Rng;
 
 use super::Storm;
 use crate::cluster::Agenda;
-use crate::{Cluster, DiskSpeed, Host, millis, seconds};
+use crate::{Cluster, Cpu, DiskSpeed, Host, millis, seconds};
 
 const POWER_CUT: Duration = seconds(12);
 const DATACENTER_CUT: Duration = seconds(30);
 const SLOW_DISKS: Duration = seconds(20);
+const SLOW_MACHINE: Duration = seconds(20);
 const SLOW_FSYNC: Duration = millis(500);
 const LIMP: Duration = seconds(15);
 /// A node that limps stands still for this much of every second.
@@ -29,6 +30,8 @@ pub enum Scenario {
     DatacenterCut,
     /// Every fsync on every node takes half a second, for 20 s
     SlowDisks,
+    /// One machine has too little processor time for its nodes, for 20 s
+    SlowMachine,
     /// Every node starts at once, with an empty disk
     Founding,
     /// Every node loses power, and all start again at once
@@ -65,6 +68,8 @@ pub(super) enum Step {
     Rejoin,
     SlowDisk(Host),
     MendDisk(Host),
+    Starve(Host, Cpu),
+    MendCpu(Host),
 }
 
 impl Step {
@@ -94,6 +99,8 @@ impl Step {
                 );
             }
             Self::MendDisk(host) => cluster.mend_disk(host),
+            Self::Starve(host, cpu) => cluster.starve(host, cpu),
+            Self::MendCpu(host) => cluster.mend_cpu(host),
         }
     }
 }
@@ -142,6 +149,19 @@ impl Timeline {
                     .iter()
                     .for_each(|host| self.at(SLOW_DISKS, Step::MendDisk(*host)));
                 SLOW_DISKS
+            }
+            Scenario::SlowMachine => {
+                let cpu = Cpu {
+                    per_event: Duration::from_micros(storm.slow_event),
+                    ..cluster.shape().cpu
+                };
+                self.at(Duration::ZERO, Step::Announce("slow"));
+                self.at(SLOW_MACHINE, Step::Announce("well"));
+                for &host in &one_machine {
+                    self.at(Duration::ZERO, Step::Starve(host, cpu));
+                    self.at(SLOW_MACHINE, Step::MendCpu(host));
+                }
+                SLOW_MACHINE
             }
             Scenario::Founding => {
                 self.at(Duration::ZERO, Step::BeginColdStart);

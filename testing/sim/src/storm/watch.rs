@@ -123,7 +123,12 @@ impl Watch {
             Step::Pause(_) => self.has_pause = true,
             Step::CutOff { dc } => self.cut = Some(Cut { dc, healed: None }),
             Step::Rejoin => self.cut.iter_mut().for_each(|cut| cut.healed = Some(now)),
-            Step::Crash(_) | Step::Resume(_) | Step::SlowDisk(_) | Step::MendDisk(_) => {}
+            Step::Crash(_)
+            | Step::Resume(_)
+            | Step::SlowDisk(_)
+            | Step::MendDisk(_)
+            | Step::Starve(..)
+            | Step::MendCpu(_) => {}
         }
     }
 

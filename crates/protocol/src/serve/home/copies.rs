@@ -375,7 +375,13 @@ impl Copies {
     /// Decides whether a write that is not saved yet is short, and adds the nodes that it then needs.
     pub fn press(&mut self, turn: &mut Turn, entry: NodeId, age: Duration) {
         let is_impatient = age >= PATIENCE || !self.can_be_full(turn, Standing::Late);
-        let has_better_nodes = is_impatient && turn.peers.has_prompt(self.w, turn.view.present());
+        let has_better_nodes =
+            is_impatient && Route::through(turn, &self.owners).has_prompt(turn, self.w, age);
+        let reach = if is_impatient {
+            Route::reach(turn, age)
+        } else {
+            0
+        };
         let peers = &*turn.peers;
         self.is_short |=
             has_better_nodes || (is_impatient && !self.can_be_full(turn, Standing::Stuck));
@@ -391,12 +397,12 @@ impl Copies {
             // Only the entry's link has shown that it can carry this write.
             let has_failed =
                 |it: &Target| !is_prompt(self, it.node) && turn.now - it.sent_at <= age - PATIENCE;
-            if self.targets[self.owners.len()..].iter().any(has_failed) {
+            if reach > STAND_INS && self.targets[self.owners.len()..].iter().any(has_failed) {
                 self.add(peers, [entry].into_iter(), 1);
             }
-            _ = self.fall_back(turn, |it, node| {
+            _ = self.fall_back(turn, reach, |it, node| {
                 is_prompt(it, node) && peers.was_alarmed(node, age)
-            }) || self.fall_back(turn, is_prompt);
+            }) || self.fall_back(turn, reach, is_prompt);
         } else if age >= HUNG_PATIENCE {
             let works = |copies: &Self, node| {
                 peers.standing(node, Duty::Storing) != Standing::Silent
@@ -406,14 +412,19 @@ impl Copies {
                         || peers.has_stored_since(node, turn.now.saturating_sub(age / 2)))
             };
             if self.is_short || !self.owners.iter().all(|it| works(self, *it)) {
-                self.is_short |= self.fall_back(turn, works);
+                self.is_short |= self.fall_back(turn, reach, works);
             }
         }
         self.is_unbacked |= self.is_short && !self.is_backed(turn);
     }
 
     /// Adds nodes until W of them suit. Says whether there are so many.
-    fn fall_back(&mut self, turn: &Turn, suits: impl Fn(&Self, NodeId) -> bool) -> bool {
+    fn fall_back(
+        &mut self,
+        turn: &Turn,
+        reach: usize,
+        suits: impl Fn(&Self, NodeId) -> bool,
+    ) -> bool {
         let suiting = self.targets.iter().filter(|it| suits(self, it.node));
         let missing = self.w.saturating_sub(suiting.count());
         if missing == 0 {
@@ -422,6 +433,7 @@ impl Copies {
         let route = Route::through(turn, &self.owners);
         let more = route
             .others()
+            .take(reach)
             .filter(|it| self.target(*it).is_none() && suits(self, *it));
         let more = SmallVec::<[_; 3]>::from_iter(more.take(missing));
         let has_enough = more.len() == missing;

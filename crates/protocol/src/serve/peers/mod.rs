@@ -95,6 +95,8 @@ pub(crate) struct Peers {
     next_sweep: [NextSweep; 2],
     /// When every member may next be made to sync.
     next_search: Time,
+    /// When it may next be judged whether most members are [calm](Self::are_most_calm), and until when they count as such.
+    calm: (Time, Time),
     rejoins_until: Time,
     next_recall: Time,
     last_return: Time,
@@ -223,6 +225,7 @@ impl Peers {
             concern: [None; 2],
             next_sweep: Default::default(),
             next_search: now,
+            calm: (now, now),
             rejoins_until: now,
             recalled: me,
             next_recall: now,

@@ -10,7 +10,9 @@ use super::{Duty, Peer, Peers, Standing};
 use crate::Time;
 use crate::health::Slowdown;
 use crate::serve::{Audience, Concern, Item, Request, ToReplica};
-use crate::timing::serve::{HAIL_PAUSE, PROBE_PAUSE, RECALL_PAUSE, REJOIN};
+use crate::timing::serve::{
+    HAIL_PAUSE, LATE_ANSWER, PATIENCE, PROBE_PAUSE, RECALL_PAUSE, REJOIN, SLOWNESS_MEMORY,
+};
 
 /// A strained node's upkeep is so many times slower.
 const STRETCH: u32 = 8;
@@ -73,6 +75,25 @@ impl Peers {
         self.channel.is_congested(self.now)
             || self.now < self.rejoins_until
             || (self.is_large() && self.now < self.list_grows_until + REJOIN)
+    }
+
+    /// Whether most members of a large cluster are silent.
+    pub fn is_on_a_small_side(&self) -> bool {
+        self.is_large() && 2 * self.silent.len() > self.members
+    }
+
+    /// Whether most of the members in reach have lately answered without a queue, so that a few late ones are no sign of an overload.
+    /// In a large cluster only a round of them all can show that, so the finding stands until there may be another.
+    pub fn are_most_calm(&mut self, members: &[NodeId]) -> bool {
+        let (now, (next_look, until)) = (self.now, self.calm);
+        if self.is_large() && now >= next_look.max(until) {
+            self.calm.0 = now + LATE_ANSWER;
+            let most = members.len().saturating_sub(self.silent.len()) / 2 + 1;
+            if self.has_steady(most, members, now.saturating_sub(SLOWNESS_MEMORY)) {
+                self.calm.1 = self.next_search.max(now) + PATIENCE;
+            }
+        }
+        !self.is_large() || now < self.calm.1
     }
 
     /// Whether a link has stayed full for so long that all upkeep is to be slower.

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use cartwheel_checker::OperationId;
+use cartwheel_protocol::Reads;
 use cartwheel_sim::{Cluster, Cpu, Host, Kind, Shape, add, cart, millis, seconds};
 
 const WINDOW: Duration = millis(100);
@@ -46,6 +48,80 @@ fn starved_nodes_make_no_holders() {
     run_starved(&mut cluster, &hosts, 30, seconds(25));
     assert!(writes.iter().all(|it| cluster.says(*it) == "saved"));
     assert_eq!(cluster.counters().get("episodes"), 0);
+}
+
+const NINETY: usize = 90;
+
+/// Ninety nodes with processors of their own, which are slow in different degrees, so that some always look better than others.
+/// They are sent `writes`, one each millisecond, and run for so many `windows` in all.
+fn overloaded(writes: usize, windows: usize, are_told: bool) -> (Cluster, Vec<OperationId>) {
+    let shape = Shape {
+        nodes_per_dc: NINETY / 3,
+        partitions: 512,
+        reads: Reads::Quorum,
+        watches_disks: false,
+        audit: false,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    cluster.run_for(seconds(30));
+    for host in 0..NINETY {
+        let cpu = Cpu {
+            per_event: millis(1 + host as u64 * 7 % 11),
+            ..Cpu::default()
+        };
+        cluster.starve(host, cpu);
+    }
+    let mut begun = Vec::new();
+    for _ in 0..windows {
+        for host in (0..NINETY).filter(|_| are_told) {
+            cluster.note_load(host, WINDOW);
+        }
+        for _ in 0..WINDOW.as_millis() {
+            if begun.len() < writes {
+                let key = cart(&begun.len().to_string());
+                let entry = cluster.owners(&key)[begun.len() % 3];
+                begun.push(cluster.begin(entry, &key, add("mug", 1)));
+            }
+            cluster.run_for(millis(1));
+        }
+    }
+    (cluster, begun)
+}
+
+/// With their clocks at the full rate, most of these writes still waited after 20 s, and there were 200 episodes.
+#[test]
+fn saturated_nodes_make_few_holders_and_soon_work_off_a_flood() {
+    let (cluster, writes) = overloaded(3600, 150, true);
+    assert!(writes.iter().all(|it| cluster.outcome(*it).is_some()));
+    assert!(writes.iter().all(|it| cluster.says(*it) == "saved"));
+    assert!(cluster.counters().get("episodes") < 20);
+}
+
+/// No kernel tells them, as when a hypervisor takes the time.
+#[test]
+fn lateness_in_an_overload_takes_no_write_beyond_the_stand_ins() {
+    let (cluster, writes) = overloaded(3000, 30, false);
+    assert!(cluster.counters().get("episodes") > 0);
+    for number in 0..writes.len() {
+        let key = cart(&number.to_string());
+        let mut usual = Vec::new();
+        for owner in cluster.owners(&key) {
+            let node = cluster.node(owner).unwrap();
+            let own = [node.id()];
+            usual.push(node.id());
+            usual.extend(
+                node.ring()
+                    .neighbours(cluster.dc(owner), node.id(), &own)
+                    .take(2),
+            );
+        }
+        let is_usual = |it: &Host| usual.contains(&cluster.node(*it).unwrap().id());
+        assert!(
+            cluster.holders(&key).iter().all(is_usual),
+            "cart {number} has strayed"
+        );
+    }
 }
 
 #[test]
