@@ -217,6 +217,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [600 nodes](fleet.md): pings and fallback searches multiplied into storms, and mirrored placement cut the packets.
 - [What the fixes cost](cost-of-correctness.md): the fixes after version 0.1 cost 22 to 24% of its speed, with no single cause.
 - [The waits of a read](waits-of-a-read.md): shorter turns, sooner repeats and short time slices, at the price of idle CPU.
+- [The halves of a turn](halves-of-a-turn.md): packets leave twice in a turn, syncs come half as often, and fat LTO gained nothing that we could show.
 - [Rows merge in place](merging-in-place.md): a merge costs what its delta does. Encoding and decoding still cost what the row does.
 - [Why hot rows are long](hot-rows.md): concurrent sets get a lane of their own, and unused dots no longer split a context.
 - [Ceilings on costs](ceilings-on-costs.md): a test counts what each kind of request takes.

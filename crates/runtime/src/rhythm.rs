@@ -26,7 +26,7 @@ const BUSY_FROM: f64 = 1000.0;
 /// A busier node's turns grow longer by themselves.
 const LONGEST_TURN: Duration = Duration::from_millis(1);
 /// A write waits for one sync, and for the rest of the one before.
-const LONGEST_BETWEEN_SYNCS: Duration = Duration::from_millis(4);
+const LONGEST_BETWEEN_SYNCS: Duration = Duration::from_millis(8);
 /// A request to another data center meets about three turns, and waits half a period for each.
 const TURNS_IN_A_ROUND_TRIP: u32 = 10;
 /// Only writes meet a sync.
@@ -140,8 +140,8 @@ mod tests {
     fn only_many_requests_and_slow_links_make_a_node_wait() {
         assert_eq!(periods_after(28_000, 0), (0, 0));
         assert_eq!(periods_after(28_000, 500), (0, 0));
-        assert_eq!(periods_after(28_000, 2000), (1000, 4000));
-        assert_eq!(periods_after(28_000, 50_000), (1000, 4000));
+        assert_eq!(periods_after(28_000, 2000), (1000, 8000));
+        assert_eq!(periods_after(28_000, 50_000), (1000, 8000));
         assert_eq!(periods_after(6_000, 50_000), (600, 2000));
         assert_eq!(periods_after(100, 50_000), (0, 0));
     }
