@@ -96,6 +96,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Edits take turns by a claim on their read](turns.md): the home checks and holds, and the commands still run at the entry.
 - [A command keeps to its owner](keeping-turns.md), and an add's answer is sifted there: seven ways in which turns were lost.
 - [Fewer resets](fewer-resets.md): the clock in each nonce lets links outlive a short pause, and a full stream drops one message where it dropped the link.
+- [Links that last](links-that-last.md): a link keeps its keys through a cut and has a connection only while it needs one, so a heal makes no handshake and an idle member costs no packet.
 - [Signed orders](signed-orders.md): no count of witnesses tells two thieves from two survivors, so the admission key signs each leave and removal.
 - [Revocation](revocation.md): removing a node revokes the credentials that its name had until then, and the node is told why it is refused.
 - [Levels](levels.md): an upgrade rolls and can go back until it is finished, and the finish spreads with every message.
@@ -191,6 +192,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Faults on real processes](fault-runs.md): millions of recorded operations gave no wrong answer, though an independent recorder found late and refused ones.
 - [Storms on the new data path](storms-on-the-new-path.md): probes and sweeps filled the links, so a node's probes share a ration and a large cluster is seldom swept.
 - [Followers](followers.md): a holder tells only the members that read its partitions, so a cut of 600 nodes heals.
+- [Crowds of holders](crowds-of-holders.md): a state sends each list of partitions once, and a read no longer takes the cube of its holders.
 - [Two storms fed on holders](storms-that-fed-on-holders.md): a hot key's writes stay with its owners, and a founding's reads ask only those.
 - [Telling a slow link from a cut](slow-or-cut.md): it takes one round trip, and why no store can do much better.
 - [A slow pong gives links their patience at once](presumed-round-trips.md): one round trip at any size of cluster, where it took three.

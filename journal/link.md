@@ -1,6 +1,6 @@
 # One link to each peer, on Noise
 
-*2027-01-04. Status: current, except that [a short pause or a full stream no longer resets a link](fewer-resets.md). Credentials can now be [revoked](revocation.md).*
+*2027-01-04. Status: current, except that [a short pause or a full stream no longer resets a link](fewer-resets.md). Credentials can now be [revoked](revocation.md), and [a link outlasts a silence](links-that-last.md).*
 
 **Decision.** A node has one link to each peer. One round trip of the Noise protocol makes it, and it then carries datagrams over UDP and streams over TCP, in both
 directions. We also built it on QUIC, which took 1.8 times the CPU time for a message at 140 peers. Each node has its own key, and a credential from the operator.
