@@ -1,9 +1,10 @@
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::{fs, thread};
 
 use cartwheel_disk::Disk;
-use cartwheel_storage::{BackupError, verify};
+use cartwheel_storage::{BackupError, Elsewhere, StoppedDisk, verify};
 
 use crate::fixture::*;
 
@@ -137,4 +138,55 @@ fn a_copy_that_passes_the_check_has_lost_nothing() {
     }
     fs::remove_dir_all(node.files("CURRENT")[0].parent().unwrap()).unwrap();
     assert!(verify(node.dir.path()).is_err());
+}
+
+#[test]
+fn a_copy_whose_tables_are_elsewhere_fetches_each_once_and_only_when_a_read_needs_it() {
+    let mut node = Node::new();
+    for table in 0..5 {
+        node.table_of(rows(table * 100..table * 100 + 100, 0));
+    }
+    node.table_of(rows(250..260, 1));
+    let storage = node.open();
+    node.commit(&storage, rows([251], 2));
+    drop(storage);
+    let open_elsewhere = |is_reachable: bool| {
+        let (copy, from) = (node.copy(), node.dir.path().to_owned());
+        let mut files = Vec::from_iter(contents(copy.dir.path()).into_keys());
+        files.retain(|it| Elsewhere::is_bulk(it));
+        (files.iter()).for_each(|it| fs::remove_file(copy.dir.path().join(it)).unwrap());
+        let (fetched, is_open) = (
+            Arc::new(AtomicU32::new(0)),
+            Arc::new(AtomicBool::new(false)),
+        );
+        let (count, has_opened) = (fetched.clone(), is_open.clone());
+        let fetch = Box::new(move |file: &Path| {
+            count.fetch_add(
+                file.extension().is_some_and(|it| it == "sst").into(),
+                SeqCst,
+            );
+            match is_reachable || !has_opened.load(SeqCst) {
+                true => fs::read(from.join(file)),
+                false => Err(std::io::ErrorKind::TimedOut.into()),
+            }
+        });
+        let disk = StoppedDisk::open_with(copy.dir.path(), Some(Elsewhere { files, fetch }));
+        is_open.store(true, SeqCst);
+        (disk.unwrap(), fetched, copy)
+    };
+
+    let (disk, fetched, _copy) = open_elsewhere(true);
+    let tables = node.files(".sst").len() as u32;
+    assert_eq!(disk.get(&key(251)).unwrap(), Some(value(251, 2)));
+    assert_eq!(disk.get(&key(255)).unwrap(), Some(value(255, 1)));
+    assert!(
+        fetched.load(SeqCst) <= tables / 2,
+        "{fetched:?} of {tables}"
+    );
+    assert_eq!(everything(&disk).unwrap(), node.expected);
+    assert_eq!(fetched.load(SeqCst), tables);
+
+    // A table that cannot be had is never taken for an empty one.
+    let (disk, _, _copy) = open_elsewhere(false);
+    assert!(disk.get(&key(5)).is_err() && everything(&disk).is_err());
 }
