@@ -45,7 +45,7 @@ Only outlines change the first two rows. **The index, the rests and the sets wer
 ## What is left
 
 - **On a machine that is short of processors, a cut's first 10 s were slower in every comparison** with the build from before [links were kept](links-that-last.md). With clients at random nodes, read p99 was 4.5 to 7.3 s against 1.7 to 4.1 with 120 nodes, and 7.5 to 13 s against 3.1 with 180. With 30 it stayed at 1.6 s.
-  Side by side, the new nodes ran a fifth longer, and waited for a processor 0.6 to 1 s of each second against 0.2 to 0.5. That slows their clocks, and so the finding of silence. Each now dials the members that it probes by stream, which may be the extra work. That is not shown, and needs an idle machine.
+  Side by side, the new nodes ran a fifth longer, and waited for a processor 0.6 to 1 s of each second against 0.2 to 0.5. That slows their clocks, and so the finding of silence. Each now dials the members that it probes by stream, which may be the extra work. So may the compiler: the new builds lacked link-time optimization, which the old one probably had, and which saves about 15%. It needs like builds on an idle machine.
 - Repair keeps a record of each member that it has ever spoken with, and looks at them all in each round. That was a fifteenth of a lightly loaded node's time at 600 members.
 - The rules for over 25 members are still apart from those for fewer.
 - A simulation of 3,000 members took 38 GB before it was founded, and was stopped.
