@@ -58,3 +58,5 @@ With `--tls`, a read of five lines took 180 µs through the Redis protocol and 1
 
 The worst gap among small requests was a script, at 2,900 µs [before its thread was kept](../shared-connections.md). What is left is work that grows with a cart:
 taking or renaming 20,000 lines costs a fifth to a third of a second, and a page of one line costs as much as the whole cart.
+
+Local reads were tried and left out. The nodes of `cartwheel dev` share an address and so count as one machine, which gets no lease: with `--reads local` and six nodes, a read still took a whole round trip.
