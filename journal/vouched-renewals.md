@@ -48,19 +48,33 @@ These are from the costs test, for all nodes together. They include finding a fi
 
 **A job goes on after an `EXPIRE` that finds no key**, if it has a later plain `EXPIRE`. That one would replace the deadline anyway.
 
+## Where the shop stands
+
+**No rate that was tried keeps the limits through a cut.** These are single runs of `3e07784f` without LTO, with 100,000 carts, on a machine that was shared but calmer. They give the worst p99 in ms, without the cut's first window on the small side. No answer was wrong.
+
+| Rate a node | Healthy: reads, writes | Large side, in the cut | Small side | Rejoin |
+|---|---|---|---|---|
+| 1,000, unpipelined | 42, 87 | 56, 115 | 12, 54 | 78, 124 |
+| 1,500, unpipelined | 50, 157 | 93, 155 | 416, 2,621 | 115, 2,621 |
+| 3,000, unpipelined | Seconds | Seconds | Seconds | Seconds |
+| 1,000, pipelined | 147, 157 | 324, 334 | 139, 131 | 270, 283 |
+
+The first and last rows are windows of 10 s, and the others of 2 s. At 1,500 only the hottest cart's node fell behind, 90% busy and with a flat profile. The others were 50 to 80% busy.
+
 ## What is left
 
 In a cut a round takes about 35 ms, so a write of three rounds misses 100 ms. With round trips four times as long, at 600 a node, about 1% of writes took three:
 
 | | Of all writes | A cure, on paper |
 |---|--:|---|
-| An edit whose step a replica amends | 0.6% | Answer first, and amend afterwards. Without the amendment a cart only expires later |
+| An edit whose step a replica amends | 0.6% | Answer first, and amend afterwards. But a crash in between could then make a cart expire late. Or skip it if the home had all that the edit had read |
 | A renewal whose cart another data center has just emptied | 0.3% | Answer 0 from the review's outlines |
 
 A pipeline's job for a hot key waits for the one before, so its replies take up to four rounds. Reading beside the last job's write would make that three.
 An edit that is worked out from the home's copy, and checked beside its write, takes one round only if the check finds no news. On a hot key it always would, and those keys set a pipeline's p99.
 
-A hot cart's 500 edits a second in each data center, at the main job's rate, would each have 2 ms for their turn. That needs the option of one job for all connections.
+The hottest cart's line is the larger limit. By the rates at which it fell behind, a turn on a busy node takes 10 to 25 ms: some four passes of its loop, and the witness's answer. At the main job's rate that cart has 500 edits a second in each data center, or 2 ms for each.
+That needs one job for all of a node's connections.
 
 ## Wrong guesses
 
