@@ -11,7 +11,7 @@ use super::offers::Asker;
 use super::shipment::{Shared, Shipment};
 use super::write::{self, Rider, Write};
 use crate::message::Id;
-use crate::serve::{Due, Outcome, Peers, Quorum, Reply, Save, Tag, Turn, Word};
+use crate::serve::{Due, Outcome, Peers, Quorum, Reply, Save, Tag, Turn, Waiter, Word};
 use crate::{Map, Time};
 
 /// Further entries are told to go elsewhere.
@@ -19,6 +19,10 @@ const MAX_WRITES: usize = 1 << 17;
 const MAX_BYTES: usize = 256 << 20;
 /// No more deltas than this are merged, so that the result stays of ordinary size.
 const MAX_RIDERS: usize = 64;
+/// So many stalled writes turn short at a time, or more if that would take over so many batches.
+const LEAST_BATCH: usize = 64;
+const MOST_BATCHES: usize = 64;
+const BATCH_PAUSE: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(in crate::serve) struct Saving {
@@ -29,6 +33,9 @@ pub(in crate::serve) struct Saving {
     writes: usize,
     bytes: usize,
     shared: Shared,
+    /// Those that are to be looked at, the oldest last, and when that may go on.
+    to_review: Vec<Waiter>,
+    reviews_from: Time,
 }
 
 impl Saving {
@@ -141,17 +148,35 @@ impl Saving {
         if self.shared.wake.is_due(turn.now, is_reviewing) {
             let wake = &mut self.shared.wake;
             let due = self.shipments.values().filter(|it| !wake.passes_over(it.0));
-            let mut all = Vec::from_iter(due.map(|(_, it)| it.waiter()));
+            self.to_review.extend(due.map(|(_, it)| it.waiter()));
             wake.rest(self.shipments.len());
-            all.sort_unstable();
-            self.shared.probed = Some(Default::default());
-            all.into_iter().for_each(|it| self.go_on(turn, it.id));
-            self.shared.probed = None;
+            self.to_review.sort_unstable_by(|a, b| b.cmp(a));
+            self.to_review.dedup();
+        }
+        if !self.to_review.is_empty() && turn.now >= self.reviews_from {
+            self.review(turn);
         }
         for (entry, tag) in self.shared.finished.drain(..) {
             numbering.close(turn, entry, tag, Outcome::SavedWithOffer);
         }
         (self.shared.keys.traced.drain(..)).for_each(|key| numbering.note_traced(key));
+    }
+
+    /// Looks at shipments, the oldest first. As a cut is noticed thousands of writes turn short, and the oldest may have to be saved
+    /// twice. So the others go a batch at a time, and make no queue for those to wait in.
+    fn review(&mut self, turn: &mut Turn) {
+        let mut room = LEAST_BATCH.max(self.writes / MOST_BATCHES);
+        self.shared.probed = Some(Default::default());
+        while room > 0
+            && let Some(Waiter { id, .. }) = self.to_review.pop()
+        {
+            self.with(turn, id, |_, _, shared| shared.sent_short = 0);
+            room = room.saturating_sub(std::mem::take(&mut self.shared.sent_short));
+        }
+        self.shared.probed = None;
+        if !self.to_review.is_empty() {
+            self.reviews_from = turn.now + BATCH_PAUSE;
+        }
     }
 
     pub fn go_on(&mut self, turn: &mut Turn, id: Id) {

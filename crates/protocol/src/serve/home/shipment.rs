@@ -80,6 +80,8 @@ pub(super) struct Shared {
     pub unsaved: Map<Id, (Id, u8)>,
     /// Those that have just been saved, for their offers to be closed.
     pub finished: Vec<Asker>,
+    /// How many writes the last lot to send a short copy had.
+    pub sent_short: usize,
     /// While all shipments are being looked at: the troubles for which nodes have been probed. A cut stalls hundreds alike.
     pub probed: Option<BTreeSet<(u32, usize, u64, bool)>>,
 }
@@ -434,7 +436,12 @@ impl Lot {
     fn send(
         &mut self,
         turn: &mut Turn,
-        Shared { wake, tardy, .. }: &mut Shared,
+        Shared {
+            wake,
+            tardy,
+            sent_short,
+            ..
+        }: &mut Shared,
         cargo: &mut Cargo,
     ) {
         if self.copies.is_short {
@@ -495,6 +502,7 @@ impl Lot {
             if (turn.peers).request(node, Tag { id, round }, cargo.waiter, bytes, request) {
                 self.copies.note_sent(place, keeping, round, turn.now);
                 cargo.rounds = round.wrapping_add(1);
+                *sent_short = self.places.len() * usize::from(self.copies.is_short);
             } else if !cargo.blocked_at.contains(&node) {
                 cargo.blocked_at.push(node);
             }
