@@ -350,6 +350,11 @@ impl Node {
         self.local.peers.backlog().counted
     }
 
+    /// Whether it may just have been cut off. Its requests then all wait, however little it has to do.
+    pub fn is_awaiting_a_cut(&self) -> bool {
+        self.local.peers.is_awaiting_a_cut()
+    }
+
     /// How many more wait for one slow peer. Those are to keep no others out.
     pub fn awaiting_one_peer(&self) -> usize {
         self.local.peers.backlog().left_out

@@ -33,6 +33,7 @@ pub(crate) struct Load {
     /// Of the present turn.
     pub lateness: Duration,
     pub awaiting_credit: usize,
+    pub is_awaiting_a_cut: bool,
     pub under_way: usize,
 }
 
@@ -49,6 +50,8 @@ struct Window {
     had_queue: bool,
     /// More than the lowest limit were under way.
     was_crowded: bool,
+    /// Then it says nothing that none was answered. Those that come meanwhile are best prepared while the node is idle.
+    has_awaited_a_cut: bool,
     answered: u32,
     took: Duration,
 }
@@ -67,6 +70,7 @@ impl Admission {
         self.window.had_queue |=
             load.is_behind || load.lateness > LATE_TURN || load.awaiting_credit > 0;
         self.window.was_crowded |= load.under_way > LOWEST_LIMIT;
+        self.window.has_awaited_a_cut |= load.is_awaiting_a_cut;
         let room = (self.limit.saturating_sub(load.under_way))
             .min(MOST_AWAITING_CREDIT.saturating_sub(load.awaiting_credit));
         match load.is_behind {
@@ -93,9 +97,10 @@ impl Admission {
         self.window.began = now;
         self.allowed = 2 * round_trip() + QUEUEING;
         let allowed = self.allowed * last.answered;
+        let is_stuck = last.answered == 0 && last.was_crowded && !last.has_awaited_a_cut;
         if !last.had_queue {
             self.limit = self.limit.saturating_mul(2);
-        } else if last.took > allowed || (last.answered == 0 && last.was_crowded) {
+        } else if last.took > allowed || is_stuck {
             // Little's law.
             self.limit = LOWEST_LIMIT.max(allowed.div_duration_f64(length) as usize);
         } else if last.answered > 0 {
@@ -229,5 +234,24 @@ mod tests {
             [1, 400].map(|it| Admission::new().room(behind(it))),
             [1, 25]
         );
+    }
+
+    #[test]
+    fn a_cut_shuts_no_door_though_requests_wait_for_credit_and_turns_are_late() {
+        let room_after = |is_awaiting_a_cut| {
+            let mut admission = Admission::new();
+            let load = Load {
+                lateness: 2 * LATE_TURN,
+                awaiting_credit: 1,
+                is_awaiting_a_cut,
+                under_way: 1000,
+                ..Load::default()
+            };
+            admission.room(load);
+            admission.review(Time::default() + WINDOW, || 20 * MS);
+            admission.room(load)
+        };
+        assert_eq!(room_after(false), 0);
+        assert!(room_after(true) > 0);
     }
 }

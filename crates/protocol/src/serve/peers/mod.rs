@@ -693,6 +693,16 @@ impl Peers {
         Backlog::of(answering.map(|it| &it.blocked))
     }
 
+    /// Whether several peers that owe replies have stopped answering, and are not known to be silent, or only just are.
+    pub fn is_awaiting_a_cut(&self) -> bool {
+        let is_in_doubt = |it: &&Peer| match it.link {
+            Standing::Silent => self.now - it.silent_since < 2 * PROBE_PAUSE,
+            link => link == Standing::Late && self.now - it.heard >= LATE_ANSWER,
+        };
+        let debtors = self.debtors.iter().map(|it| &*self.records[it]);
+        debtors.filter(is_in_doubt).nth(1).is_some()
+    }
+
     pub fn next_unblocked(&mut self) -> Option<Waiter> {
         while let Some(&node) = self.unblocked.last() {
             for track in Track::ALL {
