@@ -59,3 +59,30 @@ fn a_cold_row_holds_up_no_other_write_of_its_shipment_and_is_not_confirmed_with_
     );
     cluster.finish();
 }
+
+/// The oldest may have to be saved twice, and would wait behind all the others.
+#[test]
+fn writes_that_a_cut_has_stalled_reach_their_stand_ins_a_batch_at_a_time() {
+    let keys = Vec::from_iter((0..1000).map(|it| cart(&format!("{{k}}{it}"))));
+    let (mut cluster, [.., c]) = crate::nine(&keys[0]);
+    let [d, e] = crate::neighbours(&cluster, c);
+    cluster.save(c, &keys[0], add("mug", 1));
+    cluster.isolate(&[c, d, e]);
+    let rows = std::rc::Rc::new(std::cell::Cell::new(0));
+    let seen = rows.clone();
+    cluster.watch(move |item| {
+        if item.to == d && item.carries_write() {
+            seen.set(seen.get() + item.rows());
+        }
+    });
+    let began = cluster.now();
+    let writes = Vec::from_iter(keys.iter().map(|it| cluster.begin(c, it, add("pen", 1))));
+    let (mut most, mut all) = (0, 0);
+    while writes.iter().any(|it| cluster.outcome(*it).is_none()) {
+        cluster.run_for(cartwheel_sim::millis(4));
+        (most, all) = (most.max(rows.get()), all + rows.take());
+        assert!(cluster.now() - began < cartwheel_sim::seconds(2));
+    }
+    assert!(all >= 1000 && most < 200, "{most} of {all} came at once");
+    cluster.finish();
+}
