@@ -79,9 +79,9 @@ fn writes_that_a_cut_has_stalled_reach_their_stand_ins_a_batch_at_a_time() {
     let writes = Vec::from_iter(keys.iter().map(|it| cluster.begin(c, it, add("pen", 1))));
     let (mut most, mut all) = (0, 0);
     while writes.iter().any(|it| cluster.outcome(*it).is_none()) {
-        cluster.run_for(cartwheel_sim::millis(4));
+        cluster.run_for(millis(4));
         (most, all) = (most.max(rows.get()), all + rows.take());
-        assert!(cluster.now() - began < cartwheel_sim::seconds(2));
+        assert!(cluster.now() - began < seconds(2));
     }
     assert!(all >= 1000 && most < 200, "{most} of {all} came at once");
     cluster.finish();
