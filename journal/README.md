@@ -46,6 +46,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Failure detection](failure-detection.md) (partly superseded): each node judges its peers by its own unanswered requests, and gossip carries no verdicts.
 - [Admission](admission.md): a node limits its requests in flight only when they stay slow, which stopped a collapse under overload.
 - [A busy node answers first](busy-nodes.md): bounded turns, and a door that goes by queues, since credit alone let in too much.
+- [Saturated clusters](saturated-clusters.md): 600 real nodes stopped for good in any overload, until a node with no time to spare slowed its clock too.
 - [Overloads that end](overloads-that-end.md): a starved node slows its clock and closes its door early, which took 120 nodes from 600 writes a second to 25,000.
 - [Ballots](ballots.md): one poll for all the reads of a turn, and a row that goes ahead of its question in a rejoin.
 - [No command waits to be first on its connection](shared-connections.md): transactions, scripts and reads of large carts.

@@ -28,10 +28,15 @@ A manifest lists the partitions in which its copy has any row, hints included. S
 Nine nodes had 60,000 carts of 500 bytes, and a folder for a bucket. The first backup was 115.9 MB. After one more write, the second added 0.44 MB. One cart's export fetched three copies of the nine.
 `operating/buckets.rs` destroys a cluster and restores it from SeaweedFS's S3. Amazon's own S3, TLS to a store and roles were not tried.
 
+## Getting one cart back
+
+At first the export fetched its owners' copies whole and then read them, which here came to over half of the backup. Now the log goes straight to memory, and RocksDB is opened with no tables. A read that needs one fails and names it, and is made again once that is fetched.
+Choosing tables by their key ranges was not built: it would have to know every kind of entry that a cart has, and a wrong choice would only show as the same failure.
+
 ## Costs, and what is not done
 
 - The lock file gains some 50 packages, among them an HTTP client.
 - Each backup reads and hashes all of the node's files, and neither that nor the upload is paced. A table that compaction has rewritten is sent again.
-- `export --key` fetches its owners' copies whole, and then reads their logs, so here it reads over half of the backup's size in all. At a terabyte a node it should read tables by range.
+- `export --key` fetches its owners' logs whole, and each table that its reads touch. It has not been tried on a large node.
 - A chunk that is there already is trusted, so damage in the bucket passes to later backups. Only `restore` and `export` find it.
 - No command lists or deletes backups, and a retired node's chunks stay.

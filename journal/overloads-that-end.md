@@ -1,6 +1,6 @@
 # A starved node slows its clock, and closes its door early
 
-*2027-01-09. Status: current. It amends [the door](busy-nodes.md).*
+*2027-01-09. Status: current. It amends [the door](busy-nodes.md), and [a saturated node now slows its clock too](saturated-clusters.md).*
 
 **Decision.** A node that waits for a processor for over half its time slows the clock that its patience goes by, down to 1/128. Its door closes once it is late for its turns and answers nothing.
 Requests that wait for one slow peer keep no others out. A check after a pause asks many members less and less often.

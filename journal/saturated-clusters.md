@@ -26,16 +26,29 @@ Ninety simulated nodes with uneven, slow processors were sent 3,600 writes in 3.
 | Lateness keeps to the stand-ins | 3,088 | 2,012 | 40 | 194 |
 | That, and a saturated node's clock slows | 0 | 0 | 0 | 0 |
 
-ABLATIONS
+The last row is from a later build. In the story as it is now, two episodes begin.
+
+On the real nodes, each figure is one run. The later builds also have all else that changed since `381dfe34`, such as states that are sent as outlines.
+
+| | Closed loop of keyed writes, a second | Twice that rate for 20 s, beside the usual load |
+|---|--:|---|
+| `381dfe34` | Stopped in 3 s | Could not be tried |
+| Lateness keeps to the stand-ins | 199,000 | Stopped in 15 s, and still was 90 s after the flood. 305 episodes a second |
+| The slow clock | 212,000 | Not run |
+| Both | 187,000 | Served throughout, and began about 20 episodes in all |
+
+So the clock is what ends a flood. The closed loop does not tell the changes apart, and the outlines alone may be enough for it.
+The rule on stand-ins matters in a cut, where holders cannot be avoided. With its first form the small side had 22 episodes a node, at 60,000 operations a second. With the present one it had four, at 30,000, where `381dfe34` had 37. No run differs in that rule alone.
 
 ## Wrong guesses
 
-- That keeping writes near their owners would do. It bounds the holders, but probes, alarms and writes that leave their homes still took all the time.
+- That keeping writes near their owners would do. Probes, alarms and writes that leave their homes still took all the time. And in a flood holders still spread, perhaps by false silences, or by a finding of calm from just before it. That was not traced.
 - That one slow machine would show the collapse in the simulator. With 150 nodes, `storm slow-machine` raised the packets to only 1.4 times, since simulated nodes share no processor and a state costs them no more than any other event.
 - That "most members in reach are calm" was enough to go further. On the small side of a cut they are calm at first, while every write is late because it waits for silence. Nodes there had 22 episodes each. So that side now keeps to the stand-ins for 6 s.
 
 ## What it costs
 
-- A saturated node is slow to find a peer silent, and its repair is slow too. Both resume as soon as it waits for anything.
+- A saturated node is slow to find a peer silent, and its repair is slow too. Both resume once it has time to spare. After a heal on machines that stayed saturated, 226,000 hints took 90 s to fall to a sixth, and reads asked holders all that time.
 - If most members of a large cluster are slow, a write whose owners and stand-ins are all among them waits for those, although some other nodes may be prompt. So the bound of 2 s does not hold there.
+- A hot cart through all nodes still stalls 600 of them.
 - Time that a hypervisor takes counts as time to spare.

@@ -18,4 +18,11 @@ On nine real nodes, one data center was cut off for about half a minute, and the
 
 - The note is in memory, so a node that was down counts from its start.
 - Partitions that are walked or shipped have their own gauges, and do not count.
-- The sources still show as catching up, too. There is no time left by data center, and no plot on the dashboard.
+- Time left needs a pull of three pages or more, and leaves out hints that are listed and what is written meanwhile.
+
+## Time left, and the sources
+
+The age only grows until a pull ends, so it says nothing of the time left. Hints were no better, since they stay flat until the end. But a long pull has a goal in its source's log, and so a distance in commits. The node divides that by its pace over the last 10 to 20 s.
+With 100,000 carts missed and a low pace, `status` said 40, 37, 37, 29, 16 and 9 s at intervals of 6 s, and the pull ended 32 to 38 s after the first.
+
+A source that waits for a returning member to pull is now `sending`. It stays unsettled, since `status --wait` counts on that. We watched the dashboard in Chromium through that cut and its rejoin, and after a reload.

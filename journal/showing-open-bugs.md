@@ -33,7 +33,7 @@ No test covers a flood that shares a token, or the processor time of idempotency
 
 ## Not shown
 
-**Wrong reads after an overload of 600 nodes.** The real run needs a fleet, and was not repeated. In the simulator:
+**Wrong reads after an overload of 600 nodes.** The real run needs a fleet, and was [repeated only later](results/fleet.md#600-nodes-on-the-channel), with no wrong read. In the simulator:
 
 - Every node took 50 ms an event, under thousands of keyed writes. Reads came during and after that. All 12,000 were right with 120 nodes and quorum reads. With 45 nodes, all 4,500 were right with quorum reads, and all 4,500 with local reads.
 - In the real run, 29 of the 30 carts that were checked had the same owners. So we swamped three owners of 600 nodes until writes went to fallbacks, and kept the hints from them. A read through each node was right, with either kind of read.

@@ -1,6 +1,6 @@
 # On separate machines: 9, 60 and 600 nodes
 
-*The runs before [the last two sections](#600-nodes-with-one-retry-budget) are from version 0.1 or earlier. See [where the results stand](README.md).*
+*[The latest runs](#600-nodes-on-the-channel) are at the end. Those before [the retry budget](#600-nodes-with-one-retry-budget) are from version 0.1 or earlier. See [where the results stand](README.md).*
 
 **Nothing saved was lost, and no answer was wrong,** through power cuts, a 20-minute split, churn and the real loss of
 three machines. **The latency limits were missed** at 600 nodes, and the long run refused requests. The target's rate
@@ -357,3 +357,51 @@ in which 316 carts read wrong still give a wrong read? One machine cannot say: 3
 showed no wrong read. So the smallest cluster that answers is the one that showed them: fifteen 8-core servers, and five machines for the load.
 
 **The question for the second borrowing.** The first collapsed three times. Do the cures end that, and which of them is needed? Ninety simulated nodes show the holders spreading, but not the collapse.
+
+**The answer.** No read was wrong and no saved write was lost, in any run. But `381dfe34` could not carry what `c7ffe71` had, and [any overload stopped it for good](../saturated-clusters.md).
+
+Fifteen 8-core machines ran 40 nodes each, in three sites with the regional links and 0.1% loss. Four more sent the load, and one recorded 400 operations a second for the checker. The two clusters took 57 and 75 core-hours.
+Tunnels took a tenth of the servers' time. At any moment one or two machines were losing 20 to 60% of theirs to the host, so a slow machine was part of every run. Clients gave a node up after 2 s, and sent their requests to others.
+Reads are quorum reads unless a row says otherwise. The drafts of `840574c6` were built without LTO. Founding took 45 s at `381dfe34` and 32 to 43 s later, against a target of 30.
+
+| Build | Run | What happened | Carts read back | The recorder's saved writes; those unanswered after 5 s or refused |
+|---|---|---|--:|--:|
+| `381dfe34` | 90,000 a second, no fault | 65% busy. One slow machine began to make holders, and 45 s later nothing was answered. Still 99% busy 110 s after the load had stopped. After a power cut of all, it settled in 100 s | none | 22,303; 705 |
+| `381dfe34` | 30,000 a second, a power cut, a 60 s outage | The power cut passed. The cut-off side stopped within 10 s, and the others within 10 s of the heal. The carts were read after a power cut of all | 600,000 | 33,875; 477 |
+| `381dfe34` | A closed loop of 60,000 keyed writes | Stopped within 3 s | none | |
+| First draft | The same | 187,000 a second, with a p99 of 1.2 s | 1.9 million | |
+| First draft | 90,000 a second, and 375,000 keyed writes more for 20 s | See below | 3.6 million | 13,132; 64 |
+| First draft | 60,000 a second, a power cut, a 60 s outage, a join and a leave, and 5,000 writes a second to a hot cart | The cut-off side fell behind. From 30 s after the heal the first generator had 40% of its rate. The hot cart's row reached 253 KB and its context 118 KB, and nodes sent each other 1.1 GB/s. It took a power cut of all to end that | none ¹ | 25,469; 572 |
+| Second draft | 30,000 a second, with the same faults but a 40 s outage, and 1,000 writes a second to the hot cart | See below | 600,000, but not the hot one | 24,585; 62 |
+| Second draft, local reads | 90,000 a second, and the flood | One generator was behind before the flood. Read p99 was 20 s a minute after it, and 1.25 million of the usual requests went unanswered | 3.5 million | 9,962; 117 |
+
+¹ The audit gave up while we restarted the nodes.
+
+The checker found no other anomaly, and every owner's final copy of its keys agreed. Every cart that was read back was right at its first read, so none needed the audit's patience for hints.
+The floods' carts were read at once, while the cluster was still overloaded. But the floods made at most 140 hints, where `c7ffe71` had 2.4 million. Reads beside many hints, up to 226,000, were checked only by the load and the recorder in the outages.
+
+| The flood, quorum reads. Seconds from its start | -30 to 0 | 0 to 20 | 20 to 40 | 40 to 60 | 60 to 80 | 80 to 90 |
+|---|--:|--:|--:|--:|--:|--:|
+| Read p99, s | 2.0 | 60 | 66 | 50 | 35 | 21 |
+| Median read, s | 0.05 | 46 | 29 | 7.6 | 0.08 | 0.07 |
+
+These are of the worst data center, and include the generators' backlog. All of the usual load was answered. The generators could send only 3.0 million of the flood's 7.5 million writes, and 2.4 million were answered.
+
+| 30,000 a second, second draft | Steady | Power cut | Outage's first 10 s | Its rest | Heal | Join and leave | Hot cart |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Read p99, ms | 88 | 2,228 | 1,794 | 213 | 371 | 541 | 10,945 |
+| Write p99, ms | 119 | 399 | 1,917 | 330 | 473 | 664 | 12,452 |
+
+The 125,000 hints were gone within 16 s of the heal, which took 3,650 handshakes, and the leave took 6 s. The hot cart was served for 10 s and then fell to a few requests a second. 3,692 other requests went unanswered.
+
+**What members add.** Idle, 600 nodes took 15 cores with their tunnels. At 30,000 operations a second they took 70, and at 90,000 they took 93, since a node with 50 requests a second shares no packet and no sync between them.
+So these machines say nothing of the cost at the target's rate, and no window kept 50 ms in every data center.
+
+**What the next runs would take.** These are estimates, from the 42 nodes [above](#the-number), which needed a machine's second for 6,200 to 8,600 operations, and from 20 to 30 µs an operation in a generator, trebled for its tunnel.
+
+| Run | Servers | Load | With set-up | Core-hours |
+|---|---|---|---|--:|
+| 60 nodes at 11,667 each, through a 20-minute outage and ten minutes more | 30 machines of 8 cores | 7 of 8 cores | 36 minutes | 180 |
+| 600 nodes at that rate | 200 of 8 cores, which leaves a quarter to spare in the outage | 55 of 8 cores | 40 minutes | 1,360 |
+
+The second is not worth its machines while a hot cart stalls a large cluster.
