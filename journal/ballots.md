@@ -1,6 +1,6 @@
 # One poll for the reads of a turn
 
-*2027-01-10. Status: current. It replaces [convoys](convoys.md) for reads.*
+*2027-01-10. Status: current. It replaces [convoys](convoys.md) for reads. [A later entry](second-rounds.md) has the present rules for pushed rows and for crowds, and mends some of what is left here.*
 
 **Decision.** The first round of every read is a *ballot*: one poll, one question and one answer for up to 37 keys that have the same owners. It alone asks and judges, so degraded reads, covers, caretakers and holders all go by the batch.
 A key gets state of its own only if its copies must be merged, or it needs more than its row. In a rejoin, the entry's row goes ahead of the question.

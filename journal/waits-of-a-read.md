@@ -52,7 +52,7 @@ A read now does that 25 ms beyond a round trip, where it waited 30. After the mo
 | 20 | 16 | 50 | 50 |
 | 30 | All | 51 | 51 |
 
-**The differences look like noise, so the test passes with no real margin**, and any change of schedule can fail it again. [It once had](followers.md) 43 and 50 ms. Throughout the cut p99 is about 45 ms, which is two round trips. So over 1% of the reads probably take a second round, and that is what to mend.
+**The differences look like noise, so the test passes with no real margin**, and any change of schedule can fail it again. [It once had](followers.md) 43 and 50 ms. Throughout the cut p99 is about 45 ms, which is two round trips. So over 1% of the reads probably take a second round, and that is what to mend. [It since has been](second-rounds.md).
 
 ## Wrong guesses
 
