@@ -33,8 +33,8 @@ Now one of a crowd sends no second ballot for a key while the first is stalled, 
 
 | Three seeds each | Packets against a steady load, at worst | Unanswered | The hot row |
 |---|---|---|---|
-| Before | 1.97 (in its first 15 s), 2.86 and 6.25 | 75 to 1,948 | 4 to 7 KB |
-| **By the key** | 1.13 to 1.14, and 1.02 during the limp | 0 | 1.6 KB |
+| Before | 2.86 to 6.30, when it was stopped | 631 to 1,948 | 5 to 7 KB |
+| **By the key**, with a first form of the next section's changes | 1.08 to 1.14, and 1.02 during the limp | 0 | 1.6 KB |
 
 Reads of that cart still take 1.7 s during the limp, and writes now take about 1 s where they took 3 to 5.
 
