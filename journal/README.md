@@ -49,6 +49,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Saturated clusters](saturated-clusters.md): 600 real nodes stopped for good in any overload, until a node with no time to spare slowed its clock too.
 - [Overloads that end](overloads-that-end.md): a starved node slows its clock and closes its door early, which took 120 nodes from 600 writes a second to 25,000.
 - [Ballots](ballots.md): one poll for all the reads of a turn, and a row that goes ahead of its question in a rejoin.
+- [Second rounds](second-rounds.md): why reads took them in an outage, and how a crowd backs off from a hot cart.
+- [The first seconds of a cut](the-first-seconds-of-a-cut.md): the door took a cut for an overload.
 - [No command waits to be first on its connection](shared-connections.md): transactions, scripts and reads of large carts.
 - [The door](the-door.md): a slab for requests, replies that are rendered once, and carts that need no timeline.
 - [Batching by key](convoys.md): requests for a hot cart share one read or one delta, which took it from 1,200 to 75,000 operations a second.

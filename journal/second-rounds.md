@@ -55,6 +55,11 @@ In the story `a_busy_cluster_keeps_up_when_a_data_center_rejoins`, a heal's extr
 Sending a mute peer 1 KB in place of 8 halved the first quarter second, since less is replayed. It was left out, since a busy link has more than either under way by then.
 Judging a late voter by whether its acknowledgements had passed the question changed nothing, and was dropped.
 
+## Pings that outlasted their cause
+
+A minute after the heal, the 600 nodes still sent 1.22 to 1.25 times their steady bytes, against a limit of 1.25. A read that lacks a cause has its node ping every member in turn, [for the horizon](expected-causes.md), and that went on long after the causes had come.
+A node of a large cluster now stops 30 s after a member last came back. If a cause is lost for good, the next read that lacks it starts the pings again, so one more read may be degraded.
+
 ## Not built
 
 - **No sharing, and a mark in the context.** A shopper who failed over from a dead data center would have the hot cart's reads refused for the whole outage.
@@ -73,5 +78,4 @@ Judging a late voter by whether its acknowledgements had passed the question cha
 - With idempotency keys, a row that differs always takes the merge, and one with over 128 new receipts still shares after a heal. Every keyed run of ours was saturated.
 - A returning node pushes rows that it never changed, since after 56,000 changes it cannot tell.
 - With 60 nodes, four seeds have 48, 50, 52 and 63 ms. So `reads_keep_their_p99_through_a_data_centers_outage` now asks that of five.
-- The 600 nodes' bytes end at 1.22 to 1.24 times, against a limit of 1.25. That is pings for the horizon, which go on after the causes have come.
 - Reads under a lease keep their shortcut, since a lease counts only during the event that brings its read.

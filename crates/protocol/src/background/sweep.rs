@@ -27,6 +27,8 @@ const ENTRIES_PER_STEP: usize = 32;
 const STEPS_WHEN_LATE: usize = 8;
 /// A cart may wait for the pacer for this part of [`erase_within`](crate::Settings::erase_within). The disk needs most of the rest.
 const SHARE_OF_ERASURE: u32 = 16;
+/// By so long after the last member has come back, the requests that its edits built on have mostly been pulled.
+const CAUSES_ARRIVE: Duration = Duration::from_secs(30);
 /// How long a cart is left to another owner.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Carts that cannot expire yet are met by every sweep. So a sweep is followed by a rest of this many times its length,
@@ -95,6 +97,12 @@ impl Sweeper {
         let news = local.news_for_expiry();
         local.hear_for_expiry(local.me, sent, Some(Asked { sent, agreed }), &news);
         local.horizon.wanted.take_if(|it| *it < self.horizon);
+        // A heal brings nearly every cause, and a large cluster would ping for minutes more. A read that still lacks one asks again.
+        let has_healed = |at: &mut Time| local.now - *at >= CAUSES_ARRIVE;
+        if (local.peers.last_silence_ended.take_if(has_healed)).is_some() && local.peers.is_large()
+        {
+            local.horizon.wanted = None;
+        }
         let due = earliest_due(local, self.sweep.as_ref());
         let earliest = due.into_iter().chain(local.horizon.wanted).min();
         if earliest.is_none() && local.horizon.volumes.is_empty() {

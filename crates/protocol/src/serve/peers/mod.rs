@@ -100,6 +100,8 @@ pub(crate) struct Peers {
     rejoins_until: Time,
     next_recall: Time,
     last_return: Time,
+    /// When any peer last ceased to be silent, until the sweep has taken note.
+    pub last_silence_ended: Option<Time>,
     /// The last of the silent that was called.
     recalled: NodeId,
 }
@@ -230,6 +232,7 @@ impl Peers {
             recalled: me,
             next_recall: now,
             last_return: now,
+            last_silence_ended: None,
         }
     }
 
@@ -841,6 +844,7 @@ impl Peers {
         } else if before == Standing::Silent && link != Standing::Silent {
             peer.debts.excuse(now);
             peer.silence_ended = Some(now);
+            self.last_silence_ended = Some(now);
             self.silent.remove(&node);
             self.quorums.review(node);
             // All that waits for the others would cross a healed cut at once.
