@@ -54,7 +54,7 @@ The roofline for numbering, saving and confirming is about 2.5 µs an add, by re
 
 - **Calls in place of a node's four items to itself for each write.** The other three are now paid for each shipment. Routing all of them is about 1.5% of an add. The queue also keeps a decline behind its request, for nothing.
 - **One errand for a turn's writes.** Offers, declines and turns would all need places too. Choosing homes is under 2% of an add.
-- **A queue of deadlines.** A scan is due whenever a peer's standing changes, which in a cut is about as often as any deadline. What cost time there was the work for each write, and not finding it.
+- **A queue of deadlines.** A scan is due whenever a peer's standing changes, which in a cut is about as often as any deadline. What cost time there was the work for each write, and not finding it. [A time for each request](departures.md) came later.
 
 The rest is in rows: the home walks its copy to number, stamp and check each write, and three nodes merge and encode it.
 
