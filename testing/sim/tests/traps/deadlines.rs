@@ -617,10 +617,15 @@ fn a_stream_that_stays_stalled_after_its_link_has_recovered_holds_no_write_up() 
 
 #[test]
 fn nor_does_one_that_stalls_with_a_delta_in_it() {
+    // The shorter delta goes in datagrams.
+    [1, 320].into_iter().for_each(stall_with_a_delta);
+}
+
+fn stall_with_a_delta(name_bytes: usize) {
     let (mut cluster, [a, b, c]) = three();
     let many_items = |write: usize| Write {
         changes: (0..100)
-            .map(|item| Change::Add(format!("item {item} of write {write}"), 1))
+            .map(|item| Change::Add(format!("item {item:name_bytes$} of write {write}"), 1))
             .collect(),
         ..add("mug", 1)
     };

@@ -385,9 +385,15 @@ fn revert_in_mid_write(key: &Key, neighbour: usize, write: &Write) -> (Cluster, 
     (cluster, entry)
 }
 
-/// The tv is first given the mug's dot, under a witness that does not answer. It is saved under another.
 #[test]
 fn a_reverted_issuer_declares_no_dots_dead_that_it_had_given_to_a_write() {
+    assert_eq!(after_numbering_twice("tv"), "1 mug, 1 pen, 1 tv");
+    // A merge can tell the first two apart even so.
+    assert_eq!(after_numbering_twice("mug"), "2 mug, 1 pen");
+}
+
+/// The `item` is first given the mug's dot, under a witness that does not answer. It is saved under another.
+fn after_numbering_twice(item: &str) -> String {
     let key = cart("k");
     let at_snapshot = || {
         let mut cluster = at_snapshot(&key, 1);
@@ -403,10 +409,10 @@ fn a_reverted_issuer_declares_no_dots_dead_that_it_had_given_to_a_write() {
     cluster.isolate(&[B]);
     cluster.run_for(millis(100));
     cluster.revert(A, at_snapshot(), Revert::ClockGoesBack);
-    cluster.save(A, &key, add("tv", 1));
+    cluster.save(A, &key, add(item, 1));
     cluster.run_for(millis(100));
     assert_eq!(cluster.counters().get("writes_numbered_again"), 1);
-    assert_eq!(in_the_end(&mut cluster, &key), "1 mug, 1 pen, 1 tv");
+    in_the_end(&mut cluster, &key)
 }
 
 #[test]
