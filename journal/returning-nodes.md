@@ -54,6 +54,8 @@ A receiver now takes a rescue back when the original comes after all. On the cha
 
 - **One owner's cursors for another's.** A returning node lists both other owners' logs, though either would do. By the costs above that is a third of a second of its time.
 - **Leaving out the writes that a peer was sent.** All of repair is 1.2 to 1.3% of a core in a steady outage, beside 27% for the node's whole loop, and listing is about half.
+- **Pushing only rows that had a short write.** A returning holder pushes a row ahead of a quarter to a half of its reads, since after 56,000 changes it no longer knows which rows are settled. A bitmap of 128 KB would spare a third to three quarters of those, by our estimate.
+- **Health and metrics while closed.** They share the clients' HTTP port. Serving them alone would keep the wait from looking like a dead node. The wait also breaks the earlier promise of open ports within 5 s.
 - **Steps of half a millisecond.** A page of the log still takes 1 to 1.5 ms, and a reply about 5,000 partitions up to 5 ms when their pairs change. Those are once a page or a few times a rejoin.
 
 ## Wrong guesses
