@@ -84,7 +84,7 @@ pub enum Event<'a> {
 /// A node's links to all its peers.
 ///
 /// A link belongs to the address that the peer advertises, and so to a process. Two processes can have one name
-/// while one replaces the other. An address has a link or a dial, and both only while that link is [suspended](resuming).
+/// while one replaces the other. An address has a link or a dial, and both only while that link is suspended.
 pub struct Peers {
     identity: Identity,
     id_of: fn(&str) -> u64,
