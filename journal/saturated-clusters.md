@@ -43,12 +43,13 @@ The rule on stand-ins matters in a cut, where holders cannot be avoided. With it
 ## Wrong guesses
 
 - That keeping writes near their owners would do. Probes, alarms and writes that leave their homes still took all the time. And in a flood holders still spread, perhaps by false silences, or by a finding of calm from just before it. That was not traced.
+- That those ninety nodes sent writes beyond the stand-ins, as the real ones did. Our first story asserted that none strayed, and passed without the rule too. There the rule only halves the episodes of the first seconds, from 79 to 36, which the story now counts. That the real holders lay beyond is inferred from their number.
 - That one slow machine would show the collapse in the simulator. With 150 nodes, `storm slow-machine` raised the packets to only 1.4 times, since simulated nodes share no processor and a state costs them no more than any other event.
 - That "most members in reach are calm" was enough to go further. On the small side of a cut they are calm at first, while every write is late because it waits for silence. Nodes there had 22 episodes each. So that side now keeps to the stand-ins for 6 s.
 
 ## What it costs
 
 - A saturated node is slow to find a peer silent, and its repair is slow too. Both resume once it has time to spare. After a heal on machines that stayed saturated, 226,000 hints took 90 s to fall to a sixth, and reads asked holders all that time.
-- If most members of a large cluster are slow, a write whose owners and stand-ins are all among them waits for those, although some other nodes may be prompt. So the bound of 2 s does not hold there.
+- If most members of a large cluster are slow, a write whose owners and stand-ins are all among them waits for those, although some other nodes may be prompt. So the bound of 2 s does not hold there. The same goes for the small side of a cut: with both stand-ins' syncs taking 2.5 s, a simulated write took 5.2 s, where it had taken 2.5.
 - A hot cart through all nodes still stalls 600 of them.
 - Time that a hypervisor takes counts as time to spare.

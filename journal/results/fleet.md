@@ -356,7 +356,7 @@ and the cluster began with 180,000 hints. This time it began with none.) **Admis
 in which 316 carts read wrong still give a wrong read? One machine cannot say: 32 cores carry 600 idle nodes, but not their load, and its overloads of 120 nodes
 showed no wrong read. So the smallest cluster that answers is the one that showed them: fifteen 8-core servers, and five machines for the load.
 
-**The question for the second borrowing.** The first collapsed three times. Do the cures end that, and which of them is needed? Ninety simulated nodes show the holders spreading, but not the collapse.
+**The question for the second borrowing.** The first collapsed three times. Do the cures end that, and which of them is needed? The simulator had shown slow writes and more holders, but no collapse.
 
 **The answer.** No read was wrong and no saved write was lost, in any run. But `381dfe34` could not carry what `c7ffe71` had, and [any overload stopped it for good](../saturated-clusters.md).
 

@@ -409,4 +409,21 @@ mod known_issues {
         assert!(control <= 15, "{control}");
         assert!(told <= 15, "the holder has told {told} members of 29");
     }
+
+    #[test]
+    #[should_panic = "were healthy"]
+    fn slow_stand_ins_on_the_small_side_of_a_cut_hold_no_write_up() {
+        let mut scene = scene();
+        let (cluster, usual) = (&mut scene.cluster, &scene.usual);
+        cluster.isolate(&[&usual[..], &scene.others].concat());
+        for &host in &usual[1..] {
+            let speed = cartwheel_sim::DiskSpeed {
+                fsync: millis(2500),
+                is_steady: true,
+                ..Default::default()
+            };
+            cluster.limp_disk(host, speed);
+        }
+        cluster.save(usual[0], &scene.key, add("mug", 1));
+    }
 }
