@@ -115,7 +115,6 @@ spec:
           readinessProbe:
             httpGet: { path: /health/ready, port: http, scheme: HTTPS }
             periodSeconds: 2
-          # A node that restarts may keep this port closed for 35 s, so a liveness probe would need a longer delay than that.
           # A node is ready as soon as it takes writes, which can be before it votes. So the next one goes on serving until
           # the cluster can do without it.
           lifecycle:

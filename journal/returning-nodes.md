@@ -2,7 +2,7 @@
 
 *2027-01-10. Status: current. It follows [pulls by the group](pulls-by-the-group.md).*
 
-**Decision.** A node that restarts in a busy cluster keeps its ports closed until it votes, for up to 30 s, and a data center's nodes open together.
+**Decision.** A node that restarts in a busy cluster keeps its ports closed until it votes, but only until 4.5 s after its start, and a data center's nodes open together.
 On a node with no idle time, pulls get a fiftieth of it, for up to 10 s. A strained source holds a pull to four floors, and sends rows without decoding them.
 
 Figures are single runs of nine one-core nodes, whose host took up to 60% of each core, for 30 to 70 ms at a time. So **trust no latency from it**, but only counts, and shares of a thread's own time.
@@ -33,7 +33,10 @@ That sum is also why a heal had not ended after 39 s. A puller also took a strai
 | Pulls get 2% of a node that has no idle time | Not measured. At the floor they had about 7% |
 
 **When to stay closed.** Only while other nodes are plainly serving the clients, which the node sees from the writes that it is sent: 500 a second. Finding that out delays every restart by 0.3 s.
-It opens when those stop, or when no sync is under way, since it may be unable to vote. Its metrics are on the HTTP port, so they are missing meanwhile.
+It opens when those stop. Its metrics are on the HTTP port, so they are missing meanwhile.
+
+**How long.** Ports are promised within 5 s of a start, and operators' probes may count on that. **The real runs here allowed 20 or 30 s** (`728b355b`, `f847614a`), which that promise forbids, and the limit of 4.5 s was not measured.
+It covers the 3.7 s below. But after a minute's outage at the target a node needs 10 s or more, by our estimate, so it will open without a vote, and its reads may pass 50 ms until it has one. An option for the longer wait would mend that.
 
 **Opening together** takes no new message. A node that is ready stops saying that its ports are closed, and waits until its neighbours have too. It does that only if none was open as it began, since otherwise clients would be sent to it.
 
@@ -55,7 +58,7 @@ A receiver now takes a rescue back when the original comes after all. On the cha
 - **One owner's cursors for another's.** A returning node lists both other owners' logs, though either would do. By the costs above that is a third of a second of its time.
 - **Leaving out the writes that a peer was sent.** All of repair is 1.2 to 1.3% of a core in a steady outage, beside 27% for the node's whole loop, and listing is about half.
 - **Pushing only rows that had a short write.** A returning holder pushes a row ahead of a quarter to a half of its reads, since after 56,000 changes it no longer knows which rows are settled. A bitmap of 128 KB would spare a third to three quarters of those, by our estimate.
-- **Health and metrics while closed.** They share the clients' HTTP port. Serving them alone would keep the wait from looking like a dead node. The wait also breaks the earlier promise of open ports within 5 s.
+- **Health and metrics while closed.** They share the clients' HTTP port. Serving them alone would keep the wait from looking like a dead node.
 - **Steps of half a millisecond.** A page of the log still takes 1 to 1.5 ms, and a reply about 5,000 partitions up to 5 ms when their pairs change. Those are once a page or a few times a rejoin.
 
 ## Wrong guesses

@@ -15,6 +15,7 @@ mod successor;
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -42,9 +43,12 @@ use self::rejection::{OwnAddresses, Suspicion};
 const LINGER: Duration = Duration::from_millis(200);
 /// After this long, a node that is in no cluster yet opens its ports, so that an operator can ask it why.
 const SEED_PATIENCE: Duration = Duration::from_secs(2);
+/// Ports are promised within five seconds of the start, however much of that the disk and the peers have taken.
+static OPEN_BY: LazyLock<Instant> = LazyLock::new(|| Instant::now() + Duration::from_millis(4500));
 const FOUNDING_REMINDER: Duration = Duration::from_secs(15);
 
 pub fn run(args: Args) -> Result<()> {
+    LazyLock::force(&OPEN_BY);
     let log = logging::start(&args);
     ensure_no_backup(&args.data_dir)?;
     if let Some(name) = run_in_cluster(&args, &log, true)? {
@@ -341,7 +345,9 @@ async fn can_answer_at_once(handle: &Handle, suspicion: &Suspicion) {
 /// A node that restarts in a busy cluster first catches up.
 async fn can_answer_cheaply(handle: &Handle) {
     let mut explain_at = Some(Instant::now() + Duration::from_secs(1));
-    while let Ok(false) = handle.with_node(|node, now| node.may_open_ports(now)).await {
+    while Instant::now() < *OPEN_BY
+        && let Ok(false) = handle.with_node(|node, now| node.may_open_ports(now)).await
+    {
         if explain_at.take_if(|it| *it <= Instant::now()).is_some() {
             tracing::info!(
                 "the cluster is busy, so this node catches up before it opens its ports"

@@ -82,8 +82,7 @@ impl Node {
     /// Whether a node that could answer clients had better let them in now. Ask every few milliseconds, until it says yes.
     pub fn may_open_ports(&mut self, now: Time) -> bool {
         self.begin(now);
-        let is_syncing = self.background.syncing() > 0;
-        let may_open = (self.gossip.closed_ports).may_open(&mut self.local, is_syncing);
+        let may_open = (self.gossip.closed_ports).may_open(&mut self.local);
         self.finish();
         may_open
     }

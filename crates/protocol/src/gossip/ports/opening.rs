@@ -16,11 +16,10 @@ use crate::membership::ping;
 /// The cluster is busy if this node is sent so many writes a second. It counts them for at least the second of these.
 const BUSY_FROM: f64 = 500.0;
 const FIRST_LOOK: Duration = Duration::from_millis(300);
-/// The syncs that earn a vote have begun by then.
-const FIRST_SYNCS: Duration = Duration::from_secs(3);
-/// It opens after so long without writes or syncs, since it may be needed, or unable to vote.
+/// It opens after so long without writes, since it may be needed.
 const LULL: Duration = Duration::from_millis(1500);
-const LONGEST_WAIT: Duration = Duration::from_secs(30);
+/// Ports are promised within five seconds of a start. After a long outage, the node then has no vote yet.
+const LONGEST_WAIT: Duration = Duration::from_secs(4);
 
 /// So many neighbours stand for the data center. One that has owed a pong for so long is not running.
 const NEIGHBOURS_WATCHED: usize = 8;
@@ -28,7 +27,7 @@ const NOT_RUNNING_AFTER: Duration = Duration::from_millis(250);
 
 impl ClosedPorts {
     /// To be asked every few milliseconds, until it says yes.
-    pub fn may_open(&mut self, local: &mut Local, is_syncing: bool) -> bool {
+    pub fn may_open(&mut self, local: &mut Local) -> bool {
         let first_behind = local.partitions.catching_up().first().copied();
         let is_restart = local.view.present().len() > 1
             && first_behind.is_some_and(|it| local.partitions.of(it).has_moved_in());
@@ -46,7 +45,6 @@ impl ClosedPorts {
         let closed_neighbours = neighbours.iter().filter(is_closed).count();
         let seen = Seen {
             has_caught_up: first_behind.is_none(),
-            is_syncing,
             writes: (local.store.changes_made()).saturating_sub(local.counters.rows_mended),
             open_neighbours: neighbours.len() - closed_neighbours,
             closed_neighbours,
@@ -63,7 +61,6 @@ impl ClosedPorts {
 
 struct Seen {
     has_caught_up: bool,
-    is_syncing: bool,
     /// How many changes the node has stored that it did not fetch.
     writes: u64,
     open_neighbours: usize,
@@ -84,7 +81,6 @@ pub(super) struct Wait {
     /// When the writes were last counted, and how many there had been.
     counted: (Duration, u64),
     was_busy: Duration,
-    was_syncing: Duration,
     /// No neighbour was open as it began.
     is_whole_site: bool,
 }
@@ -96,7 +92,6 @@ impl Wait {
             stage: Stage::Looking,
             counted: (Duration::ZERO, first.writes),
             was_busy: Duration::ZERO,
-            was_syncing: FIRST_SYNCS,
             is_whole_site: false,
         }
     }
@@ -112,9 +107,6 @@ impl Wait {
                 self.was_busy
             };
         }
-        if seen.is_syncing {
-            self.was_syncing = self.was_syncing.max(now);
-        }
         self.stage = match self.stage {
             Stage::Looking if now < FIRST_LOOK => Stage::Looking,
             Stage::Looking if self.was_busy.is_zero() => Stage::Over,
@@ -123,9 +115,7 @@ impl Wait {
                 Stage::CatchingUp
             }
             _ if now >= LONGEST_WAIT.min(self.was_busy + LULL) => Stage::Over,
-            Stage::CatchingUp if !seen.has_caught_up && now < self.was_syncing + LULL => {
-                Stage::CatchingUp
-            }
+            Stage::CatchingUp if !seen.has_caught_up => Stage::CatchingUp,
             _ if self.is_whole_site && seen.closed_neighbours > 0 => Stage::AwaitingNeighbours,
             _ => Stage::Over,
         };
@@ -140,11 +130,10 @@ mod tests {
     fn opens_after(change: impl Fn(u64, &mut Seen)) -> u64 {
         let seen = |tenth| {
             let mut seen = Seen {
-                has_caught_up: tenth >= 80,
-                is_syncing: tenth < 80,
+                has_caught_up: tenth >= 25,
                 writes: 1000 * tenth,
                 open_neighbours: 0,
-                closed_neighbours: 2 * usize::from(tenth < 100),
+                closed_neighbours: 2 * usize::from(tenth < 35),
             };
             change(tenth, &mut seen);
             seen
@@ -159,28 +148,23 @@ mod tests {
 
     #[test]
     fn the_nodes_of_a_data_center_open_together_once_all_have_caught_up() {
-        assert_eq!(opens_after(|_, _| {}), 100);
+        assert_eq!(opens_after(|_, _| {}), 35);
     }
 
     #[test]
     fn a_node_beside_an_open_one_waits_only_for_itself() {
-        assert_eq!(opens_after(|_, it| it.open_neighbours = 1), 80);
+        assert_eq!(opens_after(|_, it| it.open_neighbours = 1), 25);
     }
 
     #[test]
     fn a_node_does_not_wait_unless_others_are_serving_many_clients() {
         assert_eq!(opens_after(|tenth, it| it.writes = 10 * tenth), 3);
-        assert_eq!(opens_after(|_, it| it.writes = it.writes.min(30_000)), 45);
+        assert_eq!(opens_after(|_, it| it.writes = it.writes.min(6000)), 21);
     }
 
     #[test]
     fn no_node_waits_for_ever_for_a_vote_or_a_neighbour() {
-        let is_stuck = |_, it: &mut Seen| {
-            (it.has_caught_up, it.is_syncing, it.closed_neighbours) = (false, false, 0)
-        };
-        assert_eq!(opens_after(is_stuck), 45);
-        let is_slow = |_, it: &mut Seen| (it.has_caught_up, it.is_syncing) = (false, true);
-        assert_eq!(opens_after(is_slow), 300);
-        assert_eq!(opens_after(|_, it| it.closed_neighbours = 1), 300);
+        assert_eq!(opens_after(|_, it| it.has_caught_up = false), 40);
+        assert_eq!(opens_after(|_, it| it.closed_neighbours = 1), 40);
     }
 }
