@@ -148,6 +148,24 @@ impl Agreement {
 mod tests {
     use super::*;
 
+    /// The first pong takes 107 ms to come back, which would explain a clock that is right.
+    #[test]
+    fn a_slow_pong_does_not_bear_out_a_clock_that_a_quick_one_shows_to_be_behind() {
+        let machine = |name| Machine([NodeId::of(name); 2]);
+        let at = |it| Time::default() + millis(it);
+        for (own_error, others_error) in [(63, 0), (0, 5000)] {
+            let (mut offsets, truly) = (Offsets::default(), |it| Timestamp(1_000_000 + it));
+            let own = |now| truly(now - own_error);
+            for (name, sent, now, error) in [("c", 1000, 1113, 0), ("b", 1200, 1213, others_error)]
+            {
+                let theirs = (machine(name), truly(sent + 6 + error));
+                offsets.heard((machine("a"), own(now)), theirs, at(sent), 2, at(now));
+            }
+            let time = offsets.estimate(own(1250), at(1250)).time;
+            assert!((truly(1250)..=truly(1257)).contains(&time), "{time:?}");
+        }
+    }
+
     /// Each pong waits two seconds for the node's attention.
     #[test]
     fn a_starved_node_whose_clock_is_set_back_does_not_fall_behind() {

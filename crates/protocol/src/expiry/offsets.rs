@@ -95,7 +95,13 @@ impl Offsets {
 
     pub fn estimate(&self, own: Timestamp, now: Time) -> Estimate {
         let recent = || (self.heard.iter()).filter(|it| !self.is_alone && now - it.heard < LIFE);
-        if recent().any(|it| it.at_least <= ALIKE && it.at_most >= -ALIKE) {
+        // A slow pong fits many clocks. It bears this one out only if it does not also fit another that is surely ahead.
+        let fits_a_later = |it: &Offset| {
+            recent().any(|other| {
+                (ALIKE + 1..=it.at_most.saturating_add(ALIKE)).contains(&other.at_least)
+            })
+        };
+        if recent().any(|it| it.at_least <= ALIKE && it.at_most >= -ALIKE && !fits_a_later(it)) {
             let (time, is_sure) = (own, true);
             return Estimate { time, is_sure };
         }
