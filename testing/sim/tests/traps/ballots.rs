@@ -250,3 +250,24 @@ fn a_question_does_not_overtake_a_long_delta() {
     cluster.wait(write);
     cluster.finish();
 }
+
+/// With six owners and quorums of two, both sides of a cut give reads that are not degraded.
+#[test]
+fn a_removal_takes_the_twin_of_an_add_whose_receipt_is_on_two_of_six_owners() {
+    let shape = Shape {
+        nodes_per_dc: 2,
+        replicas_per_dc: 2,
+        r: 2,
+        w: 2,
+        ..Shape::default()
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    cluster.isolate(&[0, 1]);
+    for host in [0, 2] {
+        cluster.save(host, &key, crate::sharing::add_once("pen"));
+    }
+    let seen = cluster.read(0, &key);
+    cluster.save(2, &key, remove(seen, "pen"));
+    assert_eq!(cluster.shows(2, &key), "nothing");
+    cluster.finish();
+}

@@ -366,6 +366,7 @@ impl Ballot {
             voters: poll.voters().filter(|_| is_degraded).collect(),
             is_degraded,
             spans_data_centers: !is_degraded
+                && super::sharing::are_two_most(turn)
                 && poll.voters().nth(1).is_some()
                 && self.answers.iter().any(is_far),
         })

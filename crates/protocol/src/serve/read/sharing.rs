@@ -294,6 +294,7 @@ impl Reading {
         let is_missing = |it: &NodeId| turn.peers.link(*it) != Standing::Prompt;
         // The reader may go on to the other side of a cut from all of these copies.
         let may_be_cut_off = self.sharing.is_degraded
+            || !are_two_most(turn)
             || (!merged.receipts().is_empty()
                 && self.answered.iter().all(is_near)
                 && self.canvass.poll.owners.iter().any(is_missing));
@@ -742,6 +743,11 @@ impl Round {
             }
         }
     }
+}
+
+/// Whether any two owners are a majority. Otherwise a quorum can lack a receipt that two have.
+pub(super) fn are_two_most(turn: &Turn) -> bool {
+    turn.view.replicas() <= 3
 }
 
 /// Whether a copy lacks both the end of some dot, and some dot that has not ended.
