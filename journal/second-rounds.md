@@ -58,7 +58,12 @@ Judging a late voter by whether its acknowledgements had passed the question cha
 ## Pings that outlasted their cause
 
 A minute after the heal, the 600 nodes still sent 1.22 to 1.25 times their steady bytes, against a limit of 1.25. A read that lacks a cause has its node ping every member in turn, [for the horizon](expected-causes.md), and that went on long after the causes had come.
-A node of a large cluster now stops 30 s after a member last came back. If a cause is lost for good, the next read that lacks it starts the pings again, so one more read may be degraded.
+A node of a large cluster now stops 30 s after a member last came back. If a cause is lost for good, the next read that lacks it starts the pings again, so one more read may be degraded. The bytes then end at 1.04 times.
+
+## A receipt on two of six owners
+
+The new timing drew an old bug, in seeds 4000000000306 and 4000000000463. A read left a receipt out of its context once two data centers had it, which is a majority only of three owners. With six, its edit crossed a cut to a quorum that had only the retry's twin, and the removed line showed until the heal.
+With over three owners a context now has the receipts, as a degraded one does, until every owner has them. That can cost a keyed cart's read a fetch. The story is `a_removal_takes_the_twin_of_an_add_whose_receipt_is_on_two_of_six_owners`.
 
 ## Not built
 
