@@ -104,3 +104,9 @@ now checks quantities and removals in carts that have deadlines. The same 4,000 
 
 When in doubt, the data stays. A degraded read shows a cart that is past its deadline. And a line that was added after the last `EXPIRE`, and that two owners cannot vouch for, stays for good with no deadline. It cannot be told from a line
 that was added after the deadline. The alternative is a time on every add, which every cart would pay for: adds would no longer join into ranges. Most programs set the deadline with or after each write, and then the deadline covers everything and no note is needed.
+
+## A deadline that ends before it begins
+
+A deadline counts from when its read began, and takes its `since` from what that read found. So after a slow read it can end before it begins.
+Sorted ahead of another with the same `since`, it made a spell of its own, and passed. Sorted behind, it joined that one. Their dots decided, so a `PERSIST` with a lower dot brought back a line that a read had shown as expired.
+The random search found that, in release 0.3.0's rules. It now always comes last, which keeps more lines than putting it first would.

@@ -34,7 +34,8 @@ pub(super) enum State {
 pub(super) fn spells_of(row: &Row) -> Vec<Spell> {
     let mut lifetimes = Vec::from_iter(Lifetime::all_dated_in(row));
     join_twins(&mut lifetimes, row);
-    lifetimes.sort_by_key(|(_, lifetime)| lifetime.since);
+    // One from a slow read can end before it begins. It comes last, or the order of the dots would decide whether it joins the others.
+    lifetimes.sort_by_key(|(_, it)| (it.since, it.until < Deadline::At(it.since)));
     let mut spells = Vec::<Spell>::new();
     for (dots, mut lifetime) in lifetimes {
         let Lifetime { since, until, .. } = lifetime;
@@ -173,6 +174,39 @@ impl Spell {
             _ if !self.is_dated() => Some(Timestamp(0)),
             State::Idle => self.given().max(),
             State::Running | State::Over => self.until.time(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cartwheel_causal::{Assignment, Lane};
+
+    use super::*;
+    use crate::DEADLINE;
+
+    #[test]
+    fn a_deadline_that_ends_before_it_begins_joins_its_fellow_whatever_their_dots() {
+        let given = |lane, until| {
+            let (since, lane, start, end) = (Timestamp(470), Lane(lane), 0, 1);
+            let value = &Lifetime {
+                since,
+                ..Lifetime::until(Deadline::At(Timestamp(until)))
+            }
+            .encode();
+            Row::assigning(
+                DEADLINE,
+                Assignment {
+                    timestamp: since,
+                    value,
+                },
+                Span { lane, start, end },
+            )
+        };
+        for [one, other] in [[1 << 40, 2 << 40], [2 << 40, 1 << 40]] {
+            let spells = spells_of(&given(one, 453).merge(&given(other, 644)));
+            let ends = Vec::from_iter(spells.iter().map(|it| it.until));
+            assert_eq!(ends, [Deadline::At(Timestamp(644))]);
         }
     }
 }
