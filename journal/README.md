@@ -520,6 +520,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A line outlives the deadline that came with it](bug-a-line-outlives-its-own-deadline.md) (fixed): addenda went to the wrong deadlines, which could also lose a line.
 - [A slow pong bore out a slow clock](bug-slow-pong-bears-out-a-clock.md) (fixed in part): an add just after a deadline expired with it.
 - [An empty slot hid a deleted cart](bug-an-empty-slot-hides-a-delete.md) (fixed): a move never ended, and one copy forgot a delete.
+- [Fresh seeds for renewals find wrong answers](bug-fresh-renewal-seeds.md) (fixed in part): 3 of 515, of which one is probably the checker's.
 - [Writes waited for what they could do without](bug-late-seeds.md) (fixed in part): four causes behind the late seeds.
 - [Reads are degraded just after an owner's clock has jumped](bug-degraded-after-a-clock-jump.md) (open): they were reads of all three owners, of which one was catching up.
 - [A write was refused without a try of a member that was back](bug-refused-without-a-try.md) (fixed).

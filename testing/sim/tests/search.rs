@@ -286,4 +286,14 @@ mod known_issues {
             assert!(took <= LATEST_LISTED, "a write took too long: {took:?}");
         }
     }
+
+    /// A change to the protocol may give the seed another run, and cure nothing. See `journal/bug-fresh-renewal-seeds.md`.
+    #[test]
+    #[should_panic = "OutlivedDeadline on"]
+    fn a_read_that_hears_no_other_clock_shows_no_expired_cart() {
+        let seed = FIRST_RENEWAL_SEED + 553;
+        for failure in search(seed..seed + 1, 1, |_| false).failures {
+            assert!(failure.only_late.is_some(), "{failure}");
+        }
+    }
 }
