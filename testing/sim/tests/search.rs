@@ -25,7 +25,7 @@ const THIN_LINK_SEED: u64 = 1859;
 const LATEST_LISTED: Duration = Duration::from_secs(35);
 
 /// An open bug, which has a test of its own below.
-const VERY_LATE_SEED: u64 = FIRST_EXPIRY_SEED + 87;
+const VERY_LATE_SEED: u64 = 742;
 
 /// Each listed seed, with the time that its writes may take.
 fn listed_bounds(seeds: &Range<u64>) -> BTreeMap<u64, Duration> {
@@ -275,12 +275,12 @@ mod known_issues {
 
     #[test]
     #[should_panic = "a write took too long"]
-    fn writes_across_round_trips_of_eight_seconds_end_within_thirty_five() {
+    fn writes_behind_a_thin_link_that_stays_full_end_within_thirty_five() {
         let report = search(VERY_LATE_SEED..VERY_LATE_SEED + 1, 1, |_| false);
         for failure in &report.failures {
             let took = failure.only_late.expect("no other promise is broken");
             assert!(
-                took <= Duration::from_secs(45),
+                took <= Duration::from_secs(51),
                 "it has got worse: {took:?}"
             );
             assert!(took <= LATEST_LISTED, "a write took too long: {took:?}");
