@@ -100,3 +100,8 @@ Seeds from 10¹² have 102 to 150 nodes, and are otherwise drawn like any seed, 
 about 3 s, as long as fifty small ones. `scripts/simulate search` adds one for every thousand small seeds, which costs a twentieth more.
 A seed that never settles costs minutes, though, and one of the first 133 is like that.
 These clusters have no shared links and little load, so they test right answers at size, and not storms.
+
+## The founding of 600 is stopped at 3 GiB
+
+That expected failure used to be stopped after seven minutes, at 4 GiB. At `8f1698b7` it had taken twenty minutes and 3.8 GiB to simulate between 10 and 15 s, with 14 to 16 times the steady packets. We guess that queued states have become smaller.
+The limit on effort might have let it run for over an hour, so the test now allows less memory. It still shows only that the backlog grows, and not that the founding never ends.

@@ -216,7 +216,8 @@ mod known_issues {
     #[test]
     #[should_panic = "the storm has passed its limits"]
     fn six_hundred_nodes_keep_the_promise_once_they_have_founded_a_cluster_under_load() {
-        assert_keeps_the_promise(&["founding"]);
+        // Its backlog takes over twenty minutes to reach the usual 4 GiB.
+        assert_keeps_the_promise(&["founding", "--memory", "3"]);
     }
 
     #[test]
