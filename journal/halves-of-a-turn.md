@@ -43,3 +43,32 @@ But it came from a build without LTO, and Cargo hashes that setting into every s
 ## Wrong guesses
 
 That a machine whose cores are reserved is quiet. Beside compilers on its other cores, the host took a third of each core, in pauses of up to 60 ms. No p99 from such a run means anything.
+
+## The main job
+
+Nine one-core nodes ran 11,667 operations a second each, with a fault from second 21 to 81. `e693753c` has these changes, [reads with no second round](second-rounds.md), [returning nodes](returning-nodes.md) with the wait of 30 s, and cheaper writes and rows.
+It ran alternately with 0.3.0, under one seed. This is the worst data center's read p99 in each 10 s, in ms. The last column is how long the host kept the processors waiting, over both faults.
+
+| Build | Fault | Before | Its first | The rest | From its end on | Worst write p99 | Waited, s |
+|---|---|---|--:|---|---|--:|--:|
+| 0.3.0 | Cut | 256, 442 | 4129 | 1597, 598, 1122, 77, 156 | 24510, 26083, 22151, 15794 | 18481 | 0.4 |
+| 0.3.0 | Cut | 393, 557 | 5243 | 2769, 246, 1098, 983, 285 | 32244, 30671, 23986, 17170 | 24642 | 0.4 |
+| 0.3.0 | Cut | 18612, 21758 | 24510 | 28443 to 46399 | 42205 to 23855 | 38797 | 172 |
+| `e693753c` | Cut | 33, 33 | 1630 | 41, 40, 53, 40, 42 | 86, 67, 45, 44 | 104 | 1.1 |
+| `e693753c` | Cut | 30, 31 | 1597 | 39, 39, 40, 39, 41 | 98, 57, 45, 44 | 120 | 134 |
+| `e693753c` | Cut | 30, 36 | 1688 | 46, 41, 42, 40, 41 | 107, 88, 39, 36 | 127 | 48 |
+| `e693753c` | Killed | 33, 34 | 161 | 77, 179, 61, 56, 65 | 46, 45, 36, 34 | 228 | 1.1 |
+| `e693753c` | Killed | 35, 44 | 175 | 50, 61, 85, 62, 73 | 301, 1352, 178, 55 | 610 | 134 |
+| `e693753c` | Killed | 31, 34 | 45 | 43, 52, 70, 48, 108 | 87, 88, 46, 44 | 138 | 48 |
+
+**Short faults had misled us.** After a cut of 12 or 14 s only the heal's first 2 s were slow, and with a data center killed for 14 s reads took 40 to 50 ms. Those runs had 402,000 carts, and these have 603,000.
+So what is left grows with the outage or the data: the heal's first 20 s, and the six nodes that serve nine nodes' clients. Neither is traced.
+In three short runs the cut-off side's writes also had a p99 of 2.2 to 2.3 s in its first 2 s, against a limit of 2. The long runs did not print that figure.
+
+One short run each, with a cut of 12 s, at `dc5982ac`:
+
+| | Read p99 of each 2 s: before the cut | In it, on the large side | After it |
+|---|--:|--:|--:|
+| 15,000 a second | 24 to 32 | 39 to 61 | 25 to 80 |
+| HTTP | 32 to 125 | 44 to 97 | 37 to 995 |
+| An idempotency key on every write | 46 to 93 | 57 to 115 | Up to 10,224 |
