@@ -44,6 +44,8 @@ But it came from a build without LTO, and Cargo hashes that setting into every s
 
 That a machine whose cores are reserved is quiet. Beside compilers on its other cores, the host took a third of each core, in pauses of up to 60 ms. No p99 from such a run means anything.
 
+On such a host `over_one_slow_link_the_stale_reads_of_r_1_are_caught` also failed once. Its writes took 0.6 s at the median, so they had crossed the slow link's 60 ms before they were answered, and no read was stale. With its cores to itself it finds about 90.
+
 ## The main job
 
 Nine one-core nodes ran 11,667 operations a second each, with a fault from second 21 to 81. `e693753c` has these changes, [reads with no second round](second-rounds.md), [returning nodes](returning-nodes.md) with the wait of 30 s, and cheaper writes and rows.
