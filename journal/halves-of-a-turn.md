@@ -63,6 +63,8 @@ It ran alternately with 0.3.0, under one seed. This is the worst data center's r
 | `e693753c` | Killed | 35, 44 | 175 | 50, 61, 85, 62, 73 | 301, 1352, 178, 55 | 610 | 134 |
 | `e693753c` | Killed | 31, 34 | 45 | 43, 52, 70, 48, 108 | 87, 88, 46, 44 | 138 | 48 |
 
+With the wait cut to 5 s (`4ddbadd5`), a quiet host and another seed, the killed runs had 125, 110 and 77 ms. At 8,000 a second they had 60, 62 and 58, only in the 20 s after the restart.
+
 **Short faults had misled us.** After a cut of 12 or 14 s only the heal's first 2 s were slow, and with a data center killed for 14 s reads took 40 to 50 ms. Those runs had 402,000 carts, and these have 603,000.
 So what is left grows with the outage or the data: the heal's first 20 s, and the six nodes that serve nine nodes' clients. Neither is traced.
 In three short runs the cut-off side's writes also had a p99 of 2.2 to 2.3 s in its first 2 s, against a limit of 2. The long runs did not print that figure.
