@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "a Redis command had to prove that its client was still there before it removed anything."
+---
+
 # Proving that a Redis client is still there
 
 *2027-01-04. Status: superseded by [late commands](late-commands.md), because these proofs refused good commands. The

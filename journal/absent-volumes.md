@@ -1,6 +1,10 @@
+---
+topic: Membership, catching up and repair
+---
+
 # Absent disks are records in the member list
 
-*2027-01-09. Status: current. It replaces [the hour's wait](bug-empty-volumes-destroy-a-renewal.md).*
+*2027-01-09. Status: current. It replaces [the hour's wait](bugs/empty-volumes-destroy-a-renewal.md).*
 
 **Decision.** A disk that its member has gone from opens an *absence*, which is a record in the member list. Any node closes it, for all, once the other members have handed over what they held, or the disk is back.
 While W members have open absences, no expired cart is destroyed. Only `cartwheel volumes give-up` ends that without the disks.

@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "after a stall, a removal waits for proof that its client is there."
+---
+
 # After a stall, a removal waits for its client to acknowledge a byte
 
 *2027-01-09. Status: current.*
@@ -7,7 +12,7 @@ If no reply is ready, the node sends the first byte of the waiting command's own
 
 ## The problem
 
-[Reading ahead](bug-close-behind-a-slow-backlog.md) judged a flow by its rhythm. A closed client's backlog on a link that falls silent has the rhythm of a live client with no more to say.
+[Reading ahead](bugs/close-behind-a-slow-backlog.md) judged a flow by its rhythm. A closed client's backlog on a link that falls silent has the rhythm of a live client with no more to say.
 With such a link, a closed client's `DEL` took an add that was saved after the close, in the first try of `a_removal_spares_a_later_add_although_its_close_waits_behind_a_silent_link` on 0.3.0.
 
 A closed socket answers data with a reset, and an open one with an acknowledgement. `SIOCOUTQ` shows which has come.

@@ -1,3 +1,8 @@
+---
+topic: Reads and writes
+summary: "a node limits its requests in flight only when they stay slow, which stopped a collapse under overload."
+---
+
 # Limiting how many requests a node takes on
 
 *2027-01-04. Status: superseded by [busy nodes](busy-nodes.md). [Fixed deadlines](deadlines.md#admission) later narrowed what counts as a sign of

@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "why a seal is not enough, and what two more rounds buy."
+---
+
 # A checkout's attempts agree by Paxos
 
 *2027-01-10. Status: current.*

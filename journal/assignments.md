@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "concurrent sets are all kept and the largest is shown, where they used to add up."
+---
+
 # What `set` means
 
 *2027-01-04. Status: current. It replaces what [rows and lanes](rows-and-lanes.md) said about `set`. We also made a
@@ -77,7 +82,7 @@ replace a version that it never saw.
 
 ## What is left
 
-*This has [since been fixed](bug-request-seen-in-part.md), in another way.*
+*This has [since been fixed](bugs/request-seen-in-part.md), in another way.*
 
 A request with several changes, such as "remove the mug, add a pen", can still have its removal spread by another client
 ahead of its add. That was so in version 0.1 too. Filing the removed dots under the *other* field would hide the problem

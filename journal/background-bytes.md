@@ -1,3 +1,8 @@
+---
+topic: Membership, catching up and repair
+summary: "repair and hint replay send under three times the data that differs, down from four to six times."
+---
+
 # Cutting the bytes that repair, moves and hint replay send
 
 *2027-01-04. Status: current. The target for moves is still missed under full load, and when many nodes change at once.*

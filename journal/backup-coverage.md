@@ -1,6 +1,11 @@
+---
+topic: Membership, catching up and repair
+summary: "a backup counts the nodes that may have let it down, where it used to fail if there were any."
+---
+
 # What a backup covers
 
-*2027-01-04. Status: its rule is replaced by [counting voters](bug-backup-counts-empty-nodes.md), and the copies are now of [one cut](backup-cut.md).*
+*2027-01-04. Status: its rule is replaced by [counting voters](bugs/backup-counts-empty-nodes.md), and the copies are now of [one cut](backup-cut.md).*
 
 **Decision.** A backup no longer needs every node, or a quiet cluster. It counts the nodes whose copies are missing or may have
 missed something, works out from W which writes it is still sure to hold, and stores that statement in every copy.

@@ -1,3 +1,8 @@
+---
+topic: Membership, catching up and repair
+summary: "one barrier in the disk's writer replaced the holds for merges and handoffs, which could not cover a shop's own moves."
+---
+
 # A backup is a power cut
 
 *2027-01-08. Status: current.*
@@ -10,7 +15,7 @@ power cut would have left, which the protocols must survive anyway. A node that 
 A shop saves an item for later by adding it to a list, and then removing it from the cart. With one disk of six slow, six backups of six said `every_write`, and each lacked 5 to 21 items in both places.
 The list's owners had made their copies before the add, and an owner of the cart made its own after the removal.
 
-It was the fifth bug with that cause, after [handoffs](bug-backup-misses-moving-rows.md), [merges](bug-backup-loses-a-merge.md), [leaves](bug-backup-across-a-leave.md) and [late copies](bug-late-copy-is-restored.md).
+It was the fifth bug with that cause, after [handoffs](bugs/backup-misses-moving-rows.md), [merges](bugs/backup-loses-a-merge.md), [leaves](bugs/backup-across-a-leave.md) and [late copies](bugs/late-copy-is-restored.md).
 Each fix had held back one kind of delete. No hold can cover a move that the client makes, since the store does not know that it is one.
 
 ## Why it is right
@@ -18,7 +23,7 @@ Each fix had held back one kind of delete. No hold can cover a move that the cli
 The leader sends the order to lift only after it has stopped counting answers to the order to raise. A node takes part only if it was counted, and its barrier still stood when the second order came. So there was a moment at which all of those
 barriers stood, and each of those nodes' copies has exactly what its disk could have confirmed by then. No clock is trusted for this. The timers only bound the wait.
 
-A node that takes no part goes on confirming writes, and is to the backup as a disk that the power cut destroyed. [Counting voters](bug-backup-counts-empty-nodes.md) already says what is left then.
+A node that takes no part goes on confirming writes, and is to the backup as a disk that the power cut destroyed. [Counting voters](bugs/backup-counts-empty-nodes.md) already says what is left then.
 
 ## Options
 

@@ -1,3 +1,8 @@
+---
+topic: Membership, catching up and repair
+summary: "chunks named by their hashes, so that each backup sends only what is new."
+---
+
 # Backups in a bucket
 
 *2027-01-10. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Reads and writes
+summary: "one poll for all the reads of a turn, and a row that goes ahead of its question in a rejoin."
+---
+
 # One poll for the reads of a turn
 
 *2027-01-10. Status: current. It replaces [convoys](convoys.md) for reads. [A later entry](second-rounds.md) has the present rules for pushed rows and for crowds, and mends some of what is left here.*
@@ -56,7 +61,7 @@ On lopsided links, also through a cut, no answer was wrong.
 
 | | |
 |---|---|
-| Delete it, since [burials](bug-request-seen-in-part.md) keep half of a request from spreading | It also keeps an edit from showing before a request that it built on. Not built |
+| Delete it, since [burials](bugs/request-seen-in-part.md) keep half of a request from spreading | It also keeps an edit from showing before a request that it built on. Not built |
 | Mark the context as degraded instead | No round trip, but later strict reads could be refused for it. Not built |
 | Take a healed link for silent a little longer | Measured with and without pushed rows, it changed nothing, and it is not shown to be safe |
 | Turn to another voter after 15 ms, and not 30 | An earlier trial was within the noise. Not built |

@@ -1,3 +1,8 @@
+---
+topic: Speed and scale
+summary: "fewer loop turns and fsyncs gained about 40%, and cheaper decoding gained nothing."
+---
+
 # What made version 0.1 faster than the first complete version
 
 *2027-01-04. Status: historical. The figures are version 0.1's; [later fixes cost a quarter of its

@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "every bug found, and the method that found it."
+---
+
 # Bugs found, and what found them
 
 *2027-01-04. Status: a running log. Add a row for each bug, at the end of its table.*

@@ -1,3 +1,8 @@
+---
+topic: Reads and writes
+summary: "bounded turns, and a door that goes by queues, since credit alone let in too much."
+---
+
 # A busy node answers first, and admits by its queues
 
 *2027-01-08. Status: current. It replaces [the first admission](admission.md), and is [amended for starved nodes and slow peers](overloads-that-end.md).*

@@ -1,3 +1,7 @@
+---
+topic: Clients and operators
+---
+
 # A checkout with a context takes whole lines, or their older units
 
 *2027-01-10. Status: current.*

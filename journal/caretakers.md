@@ -1,3 +1,7 @@
+---
+topic: Membership, catching up and repair
+---
+
 # A previous owner counts toward reads until its successor relieves it
 
 *2027-01-09. Status: current.*
@@ -7,7 +11,7 @@ A new owner that is ready to vote first [relieves](../crates/protocol/src/backgr
 
 ## The problem
 
-A previous owner lost its vote as the ring changed, and its successor got one after the copy. [Two moves of one partition](bug-overlapping-moves-stop-reads.md) left one voter, for hours at the brief's size.
+A previous owner lost its vote as the ring changed, and its successor got one after the copy. [Two moves of one partition](bugs/overlapping-moves-stop-reads.md) left one voter, for hours at the brief's size.
 
 ## Options
 
@@ -43,8 +47,8 @@ Independent testing by a model, of this change, found three bugs in its first ve
 ## What is left
 
 - A caretaker that restarts is one no more. `can-stop` counts caretakers, so it says no if reads need that one.
-- A data center that comes or goes [has none](bug-spares-caretaker-reads-stale.md).
-- [Imports, and some exports](bug-moves-stop-scans.md), wait for moves.
+- A data center that comes or goes [has none](bugs/spares-caretaker-reads-stale.md).
+- [Imports, and some exports](bugs/moves-stop-scans.md), wait for moves.
 
 ## Tests that changed
 

@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "the shopper's cart pairs the twins of a retried add itself."
+---
+
 # A graft carries receipts
 
 *2027-01-09. Status: current, from level 13.*

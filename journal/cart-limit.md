@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "a cart is always one row, and a write that would grow it past 1 MiB is refused."
+---
+
 # A cart has a size limit, and one form
 
 *2027-01-04. Status: current.*
@@ -47,10 +52,10 @@ read in time grow for ever. So the issuer says how far its copy is over the limi
 
 **Changing a quantity is never refused.** Values count towards the size, so setting 9 to 10 grows a cart by a byte, and
 the plain rule would stop a shopper from editing a full cart. A write that only gives whole numbers to existing lines is
-therefore always accepted. Equal values in one line count once, so sending a `set` again is no growth either. ([That was a bug.](bug-equal-details-count-once.md))
+therefore always accepted. Equal values in one line count once, so sending a `set` again is no growth either. ([That was a bug.](bugs/equal-details-count-once.md))
 
 **The limit can be at most 8 MiB.** A row travels in one message of at most 64 MiB, which leaves room for seven sides of a
-split that each filled the cart. ([Messages have since lost that limit.](bug-large-row-never-travels.md)) An HTTP body may have four times the limit, so that such a cart's context can be sent back.
+split that each filled the cart. ([Messages have since lost that limit.](bugs/large-row-never-travels.md)) An HTTP body may have four times the limit, so that such a cart's context can be sent back.
 
 ## What a full cart costs
 
@@ -81,4 +86,4 @@ cases. We expected two of them to let a cart run away, and tried each once on si
   31,520 writes, 96 got in. With writes of 224 KB beside a flood of reads and adds, none of 2,331 did.
 
 The widest leak is by design: while one of a cart's owners is down, every write with an idempotency key is accepted.
-[That leak, and the one for concurrent writes, have since been bounded.](bug-writes-pass-the-limit.md)
+[That leak, and the one for concurrent writes, have since been bounded.](bugs/writes-pass-the-limit.md)

@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "a new line joins the one with the deadline, and a dropped deadline lends no time."
+---
+
 # Where two carts meet in a key, a new line joins the one with the deadline
 
 *2027-01-09. Status: current.*
@@ -10,7 +15,7 @@ The twin deadlines of a retried write form one spell. The rules are in `crates/e
 [Stamps](stamps.md) let a key hold lines of several births, after a split or after first adds that raced. Three known issues came of that.
 
 - An add joined the *youngest* cart, although the key showed the older one's deadline. It then outlived the deadline that its writer was shown, and so did every add after it.
-- A deadline is for all carts that were born before it, seen or not. Its spell lasted as long as its longest member. So a short deadline reached an unseen cart, and a long one that a checkout should have dropped lent it the time. That [lost adds](bug-add-expires-after-a-checkout-beyond-a-cut.md).
+- A deadline is for all carts that were born before it, seen or not. Its spell lasted as long as its longest member. So a short deadline reached an unseen cart, and a long one that a checkout should have dropped lent it the time. That [lost adds](bugs/add-expires-after-a-checkout-beyond-a-cut.md).
 - A key that held a string and lines showed a deadline only if that was for the youngest of them.
 
 ## Options
@@ -25,7 +30,7 @@ Histories of `crates/expiry/src/model.rs` that fail. The model runs the real rul
 
 The first two rules were not measured apart. The model's other five searches found nothing before, in 10,000 histories each, or after, in 100,000.
 
-**A deadline that takes every later birth while a line that it saw is live** was [built earlier](bugs-left-in-the-doors.md#a-cart-that-both-sides-began), and lost adds.
+**A deadline that takes every later birth while a line that it saw is live** was [built earlier](bugs/left-in-the-doors.md#a-cart-that-both-sides-began), and lost adds.
 So a line that neither saw a deadline nor was seen by it may still outlast it. Its writer was shown no deadline, and the next one takes it.
 
 **Twin deadlines in two spells** is what the rows give by themselves, if the retry comes after the first has passed. But twins end together. Destroying the first would end the second, and a renewal of the second would bring back what the first had hidden.

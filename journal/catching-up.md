@@ -1,3 +1,8 @@
+---
+topic: Membership, catching up and repair
+summary: "one stored bit for each partition decides when a restarted, wiped or new node may serve reads."
+---
+
 # When a replica's answers may be trusted again
 
 *2027-01-04. Status: current, except that a newcomer now usually asks a voter for the [previous owners](previous-owners.md), and not its whole data center.*

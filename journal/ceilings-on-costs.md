@@ -1,3 +1,8 @@
+---
+topic: Speed and scale
+summary: "a test counts what each kind of request takes."
+---
+
 # A test puts ceilings on what a request costs
 
 *2027-01-10. Status: current.*

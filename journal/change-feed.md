@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "every copy lists the names that change, and a page reads those carts."
+---
+
 # The change feed lists names, and reads the carts
 
 *2027-01-08. Status: current.*
@@ -37,7 +42,7 @@ The first build lost its word of the reader when all nodes restarted, so a later
 
 ## What is left
 
-- A leaver's list went with it, until [leavers got heirs](bug-feed-lost-changes-with-nodes.md).
+- A leaver's list went with it, until [leavers got heirs](bugs/feed-lost-changes-with-nodes.md).
 - An expiry's contents are one copy's, or the merge of those on one page. Copies that differ when the sweep destroys them can each lack a line.
 - A reader that is far behind may get a cart once from each owner, if their clocks differ by more than a page.
 

@@ -1,3 +1,7 @@
+---
+topic: The network
+---
+
 # Data centers come and go in steps
 
 *2027-01-08. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "one layer orders, resends and judges peers, and a receiver's queue sets its senders' credit."
+---
+
 # One channel copes with loss, lateness and overload
 
 *2027-01-08. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "no sorts, which takes a fifth to a half off decoding, merging and encoding a row."
+---
+
 # Stamps are decoded, merged and encoded without sorting
 
 *2027-01-08. Status: current.*

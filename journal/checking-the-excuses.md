@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "a review found one excuse with no end, and a limit that random search never reached."
+---
+
 # Checking what the tests excuse
 
 *2027-01-04. Status: current.*

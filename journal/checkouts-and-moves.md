@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "`take` leaves a record in its cart, and a merge's terms only leave a part of its graft unsent."
+---
+
 # A checkout leaves a record in its cart, and a merge's terms only leave dots unsent
 
 *2027-01-08. Status: current.*

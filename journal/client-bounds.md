@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "one memory budget, idle timeouts, and checks that keep web pages out."
+---
+
 # The first limits on clients, and keeping web pages out
 
 *2027-01-04. Status: mostly superseded. [Memory for replies](client-memory.md) and [unauthenticated

@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "memory is reserved before a read, after 13.5 KB of requests took a node to 3 GiB."
+---
+
 # Reserving memory for a reply before its size is known
 
 *2027-01-04. Status: current, except for the turns by address, which [sharing by credential](sharing.md) replaced. It

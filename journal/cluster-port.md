@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "one `MOVED` there announces a change of the map, and no plain client meets it."
+---
+
 # A second port for cluster clients
 
 *2027-01-08. Status: current.*

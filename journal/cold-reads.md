@@ -1,3 +1,8 @@
+---
+topic: The disk
+summary: "a step that needs the disk is abandoned and run again, so a slow disk cannot freeze its node."
+---
+
 # A node never waits for its disk
 
 *2027-01-04. Status: current. It replaces the prefetcher of [an earlier

@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "it changes with the secret, and old contexts work until it is retired."
+---
+
 # Rotating the key that signs contexts
 
 *2027-01-04. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Reads and writes
+summary: "requests for a hot cart share one read or one delta, which took it from 1,200 to 75,000 operations a second."
+---
+
 # Batching the requests for a hot cart
 
 *2027-01-04. Status: current for writes, which now also wait for [a departure](departures.md). Reads now go in [ballots](ballots.md). It was not enough at 600 nodes: see [known

@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "a merge is saved on both sides of a split and only hides the guest's lines, so that the sweep can take back what it should not have moved."
+---
+
 # A merge is saved in a split, and corrected afterwards
 
 *2027-01-08. Status: superseded, since [a merge takes nothing back](taking-nothing-back.md).*
@@ -7,8 +12,8 @@ or lowers them, the guest's row shows that, and the sweep takes those units back
 
 ## The problem
 
-A merge [read every owner](bug-merge-of-a-guests-cart.md) of the guest's cart. On nine nodes, 16 of 60 logins were refused with one node dead, and all 60 with a data center dead. Yet no write may be refused
-while W nodes are in reach. And it still [missed writes on fallbacks](bug-merge-misses-or-blocks.md): a guest who changed 2 mugs to 1 beyond a cut ended with 3.
+A merge [read every owner](bugs/merge-of-a-guests-cart.md) of the guest's cart. On nine nodes, 16 of 60 logins were refused with one node dead, and all 60 with a data center dead. Yet no write may be refused
+while W nodes are in reach. And it still [missed writes on fallbacks](bugs/merge-misses-or-blocks.md): a guest who changed 2 mugs to 1 beyond a cut ended with 3.
 
 ## Options
 
@@ -32,7 +37,7 @@ when a move is closed. One that closes too soon leaves the shopper a line, and n
 
 *This section's round has been [replaced](emptied-guests.md).*
 
-[The earlier proof](bug-merge-misses-or-blocks.md#fix) said that a removal cannot follow its graft, because a shop may clear the guest's cart after the login with its old context. That holds only if the clearing
+[The earlier proof](bugs/merge-misses-or-blocks.md#fix) said that a removal cannot follow its graft, because a shop may clear the guest's cart after the login with its old context. That holds only if the clearing
 is itself out of reach of the merge, and we now count such a one as the guest's removal. Any other meets a replica that has the move before it is saved. That replica answers `Decline::Moved`, and the coordinator sends the
 write again, saying whether its client had been answered by then. If not, the replica marks those units as the shopper's for good, in the same batch.
 

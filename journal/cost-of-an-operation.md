@@ -1,3 +1,8 @@
+---
+topic: Speed and scale
+summary: "a longer turn and huge pages gave most of the gain, and new data structures gave little."
+---
+
 # What an operation costs
 
 *2027-01-05. Status: current, but for [the turn](waits-of-a-read.md). It changes the periods that [letting work gather](gathering.md) chose, and the write buffer of [the storage engine](storage-engine.md).*

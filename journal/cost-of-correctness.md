@@ -1,3 +1,8 @@
+---
+topic: Speed and scale
+summary: "the fixes after version 0.1 cost 22 to 24% of its speed, with no single cause."
+---
+
 # What the fixes after version 0.1 cost
 
 *2027-01-04. Status: historical. It measures `093fe61`; [the results page](results/README.md) says where speed

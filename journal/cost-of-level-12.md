@@ -1,3 +1,8 @@
+---
+topic: Speed and scale
+summary: "about 4% more CPU, which at the target's rate is seconds of queue."
+---
+
 # What the fixes of level 12 cost
 
 *2027-01-09. Status: current.*
@@ -76,7 +81,7 @@ These runs were not profiled, so we don't know which fix costs that. `7f71fbe4` 
 
 **The cluster still fell behind after the heal, in three runs of four.** This time `f7b26e7c` did so too, in two of four, and only it left requests unanswered. So the stall is older than level 12.
 
-A cut-off side [no longer saves these edits twice](bug-edits-saved-twice-in-a-cut.md). The method is the first one above, with the holiday workload alone, on 32 AMD EPYC cores. These are all the runs, in order.
+A cut-off side [no longer saves these edits twice](bugs/edits-saved-twice-in-a-cut.md). The method is the first one above, with the holiday workload alone, on 32 AMD EPYC cores. These are all the runs, in order.
 
 | | `f7b26e7c` | `d10ab417` |
 |---|---|---|

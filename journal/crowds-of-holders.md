@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "a state sends each list of partitions once, and a read no longer takes the cube of its holders."
+---
+
 # What a holder costs does not grow with how much it holds, or with how many others do
 
 *2027-01-10. Status: current. It follows [followers](followers.md).*
@@ -40,7 +45,7 @@ Only outlines change the first two rows. **The index, the rests and the sets wer
 ## Not built
 
 - **A holder beyond the stand-ins that names only the partition it has a write of.** Fewer reads would ask it. But such holders had six hints each, and each further partition would cost a message to every member.
-- **Letting a first read do without a dead node.** A follower can vouch for a holder only until 1.6 s after they last spoke, and stand-ins seldom speak. Relying on the second copy [has twice given a stale read](bug-reads-pass-over-a-holder.md). So a kill still takes read p99 to 0.9 s where most reads are first reads.
+- **Letting a first read do without a dead node.** A follower can vouch for a holder only until 1.6 s after they last spoke, and stand-ins seldom speak. Relying on the second copy [has twice given a stale read](bugs/reads-pass-over-a-holder.md). So a kill still takes read p99 to 0.9 s where most reads are first reads.
 
 ## What is left
 

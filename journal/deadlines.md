@@ -1,3 +1,8 @@
+---
+topic: Reads and writes
+summary: "after six bugs in which slow nodes blocked writes, lateness now only brings in more nodes."
+---
+
 # Fixed deadlines for a write, and no starting again
 
 *2027-01-04. Status: current. It replaces the rules for refusing a write and finding fallbacks in [failure

@@ -1,3 +1,8 @@
+---
+topic: Speed and scale
+summary: "a tenth less CPU for a node, for 2 to 8 ms of gathering. Why the loopback and convoys stay."
+---
+
 # A busy entry's writes leave together
 
 *2027-01-10. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "a removal is put in order with its data center's adds, where dates used to guess and could bring back an old price."
+---
+
 # A removal of details takes its turn, and nothing is rescued
 
 *2027-01-09. Status: current.*
@@ -6,8 +11,8 @@
 
 ## The problem
 
-[The rescue](bug-unseen-unit-loses-its-details.md) put details back if a unit's stamp was older than the date of their removal. A date does not say whether the details had been replaced first, and lines share dates. So it could bring back an old price.
-It still [lost details with no fault](bug-add-beside-a-removal-loses-its-details.md), if the removal took over 150 ms to reach its home. And the dates stayed for good, up to some 400 bytes in a deleted cart.
+[The rescue](bugs/unseen-unit-loses-its-details.md) put details back if a unit's stamp was older than the date of their removal. A date does not say whether the details had been replaced first, and lines share dates. So it could bring back an old price.
+It still [lost details with no fault](bugs/add-beside-a-removal-loses-its-details.md), if the removal took over 150 ms to reach its home. And the dates stayed for good, up to some 400 bytes in a deleted cart.
 
 ## Options
 

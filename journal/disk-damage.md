@@ -1,3 +1,8 @@
+---
+topic: The disk
+summary: "a node rebuilds its database from every block that is still readable."
+---
+
 # Salvaging a damaged disk
 
 *2027-01-04. Status: current.*
@@ -54,11 +59,11 @@ A damaged identity file cannot be checked against itself, so its hash is also th
   manifest says how far it applies. Without that, it could delete newer rows, and we would rather keep too much.
 - After a restart, damage to the very last commit looks like a torn write. The disk is then one commit old, which
   catching up corrects.
-- A stored value could itself contain one of our table blocks, and [was once mistaken for real data](bug-salvage-believes-a-value.md).
+- A stored value could itself contain one of our table blocks, and [was once mistaken for real data](bugs/salvage-believes-a-value.md).
   Log records are salted against the same trick.
 - Damage together with a crash while RocksDB is deleting a compaction's inputs can bring back older versions.
-- Wrong bytes may be right again later, so the old files [are kept and read again](bug-wrong-bytes-for-a-while.md).
-- A read that fails is not damage. A node [gives a sector up](bug-failing-reads.md) only if the other owners are sound.
+- Wrong bytes may be right again later, so the old files [are kept and read again](bugs/wrong-bytes-for-a-while.md).
+- A read that fails is not damage. A node [gives a sector up](bugs/failing-reads.md) only if the other owners are sound.
 - A power cut during a flush, together with a gap in the log, also costs the commits before the gap, because the
   unfinished table claims to hold them.
 

@@ -1,3 +1,8 @@
+---
+topic: Reads and writes
+summary: "when unused dots may be buried, and how a hot cart comes to leave few of them."
+---
+
 # A home buries only witnessed dots, and leaves few unused
 
 *2027-01-08. Status: current. It replaces the reuse of returned dots and the window of grants in [hot carts](hot-carts.md).*

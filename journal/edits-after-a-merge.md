@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "a replica that has the move turns the edit back, and its entry spares the shopper's units. With the proof of what a split hides."
+---
+
 # An edit that meets a merge takes nothing from the shopper
 
 *2027-01-08. Status: superseded, since [a merge takes nothing back](taking-nothing-back.md).*

@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "a clear leaves shadows in the row, so a shop's tidying up never costs the shopper a line."
+---
+
 # An emptied guest gives nothing back
 
 *2027-01-08. Status: superseded, since [a merge takes nothing back](taking-nothing-back.md). Removals of single lines after a merge are now [spared](edits-after-a-merge.md).*
@@ -48,6 +53,6 @@ Every emptied cart keeps up to three more runs for each actor. We did not measur
 ## Tests
 
 `causal/tests/split_merges.rs` has three sides clear, remove, merge and correct at random. Its ledger says which lines must stay, and allows no slack for a guest who is never emptied.
-After 141,152 histories it found one hole, [since fixed](bug-trace-passes-for-a-line.md). A context names a field even if all in it is superseded, as the replaced twin of a merged line is. The removal of the last line is then not known for an emptying.
+After 141,152 histories it found one hole, [since fixed](bugs/trace-passes-for-a-line.md). A context names a field even if all in it is superseded, as the replaced twin of a merged line is. The removal of the last line is then not known for an emptying.
 
 With that hole closed, the ledger no longer excuses removals beside a retried add, or lanes that share a shadow, and no property has a fixed seed. A further one checks lowerings beside emptyings. Each passed 60,000 histories.

@@ -1,3 +1,8 @@
+---
+topic: The disk
+summary: "rows are stored under a keyed hash, so a delete erases the name too, and old versions leave the files within a day."
+---
+
 # Erasure
 
 *2027-01-05. Status: current.*

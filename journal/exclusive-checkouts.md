@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "it reads back and cedes what a rival has, with no lock and no clock. Why merges do not commit with a record first."
+---
+
 # A checkout's record is its claim
 
 *2027-01-09. Status: current for merges and rivals. Retries, seals and how a checkout cedes were replaced when [attempts came to agree](agreed-checkouts.md).*
@@ -7,7 +12,7 @@ A claim that may go ahead names its cart and terms, so that a checkout or the sw
 
 ## The problem
 
-With no fault, [a checkout got lines that a merge was moving](bug-checkout-gets-moving-lines.md) if either was slow, or the merge awaited its retry. Two checkouts in two data centers both got a line too.
+With no fault, [a checkout got lines that a merge was moving](bugs/checkout-gets-moving-lines.md) if either was slow, or the merge awaited its retry. Two checkouts in two data centers both got a line too.
 We wanted two things: no line ever shows in neither cart, and of the requests that answer without `degraded` only one gets it.
 
 ## Options
@@ -50,12 +55,12 @@ On real nodes a merge the other way then showed a half-moved unit twice in one c
 
 ## A guest that never rests
 
-A merge claimed anew whenever its lines had changed, and gave its turn up to do so. After five reads it left later writes behind, and [miscounted](bug-edits-during-a-merge.md#what-is-left) if they were a decrement beside an add.
+A merge claimed anew whenever its lines had changed, and gave its turn up to do so. After five reads it left later writes behind, and [miscounted](bugs/edits-during-a-merge.md#what-is-left) if they were a decrement beside an add.
 A claim that is saved in its turn now keeps the turn, so the guest's other writes in that data center wait for four more rounds at most. `EXPIRE NX` in another data center is right as it is: that add is concurrent with the merge, and counts as later.
 
 ## A renewal beside a login
 
-A merge whose node died left a racing renewal unreviewed, and that [took the next add](bug-requests-race-with-a-merge.md#a-node-that-dies-as-it-empties-the-cart). We expected to need someone to repeat the review.
+A merge whose node died left a racing renewal unreviewed, and that [took the next add](bugs/requests-race-with-a-merge.md#a-node-that-dies-as-it-empties-the-cart). We expected to need someone to repeat the review.
 Instead a merge that empties the cart leaves a flag, as a degraded removal does. A deadline that has not heard of a flag takes only the lines that it saw.
 
 We first flagged the moved lines. But a flag runs from the start of its lane, and a graft's dots need not. No later deadline could then list the flag, and each was lost with the lines that it had seen (`the_next_cart_after_a_login_keeps_its_deadline`).

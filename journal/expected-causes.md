@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "an edit with a degraded context has rows await all that it saw, until the horizon."
+---
+
 # An edit with a degraded context expects all that it saw
 
 *2027-01-09. Status: current.*
@@ -7,7 +12,7 @@ once the members have answered a roll call, and the read then begins again.
 
 ## The problem
 
-[The first cure](bug-edit-shows-before-its-cause.md#saying-so) expected only removals, and only while W members seemed to be out of reach. It left four ways to show an edit without the request that it built on:
+[The first cure](bugs/edit-shows-before-its-cause.md#saying-so) expected only removals, and only while W members seemed to be out of reach. It left four ways to show an edit without the request that it built on:
 that request removed nothing, a large cluster had yet to notice the cut, one of the request's disks had been replaced, or the read waited across a heal.
 A stress test by a model found the last, on 71 carts of 72. A member counted as in reach with its first packet, before it had said what it holds. That script now finds none, in 8,287 strict reads.
 

@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "the receipt covers the deadline, so a retry need not guess whether it was given."
+---
+
 # `expires_in` is saved in the same delta as its write
 
 *2027-01-09. Status: current.*
@@ -7,9 +12,9 @@ retry that finds that receipt saves the stored deadlines again. Until `upgrade f
 
 ## The problem
 
-The deadline was a second write, which no receipt covered. A `RENAME` [could come between the two](bug-rename-splits-expires-in.md). And a retry had to guess from stamps whether its
-first attempt had got as far as the deadline. That guess was patched seven times, and was still wrong [for a removal or a line that had gone](bug-retry-renews-the-next-cart.md), and
-[beside a void renewal](bug-retry-shortens-a-void-renewal.md). Five tests were expected to fail. All five now pass unchanged.
+The deadline was a second write, which no receipt covered. A `RENAME` [could come between the two](bugs/rename-splits-expires-in.md). And a retry had to guess from stamps whether its
+first attempt had got as far as the deadline. That guess was patched seven times, and was still wrong [for a removal or a line that had gone](bugs/retry-renews-the-next-cart.md), and
+[beside a void renewal](bugs/retry-shortens-a-void-renewal.md). Five tests were expected to fail. All five now pass unchanged.
 
 ## Options
 

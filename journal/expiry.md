@@ -1,7 +1,12 @@
+---
+topic: Carts and causality
+summary: "no clock is believed alone, and an expiry is an ordinary write."
+---
+
 # Expiry
 
-*2027-01-05. Status: partly superseded. An expiry now [hides first and destroys later](bug-renewals-were-lost.md), [a deadline counts only for its own cart](bug-deadline-of-another-write.md), and
-[clocks count by machine](bug-one-machines-clock.md). [Stamps](stamps.md) have replaced the notes.*
+*2027-01-05. Status: partly superseded. An expiry now [hides first and destroys later](bugs/renewals-were-lost.md), [a deadline counts only for its own cart](bugs/deadline-of-another-write.md), and
+[clocks count by machine](bugs/one-machines-clock.md). [Stamps](stamps.md) have replaced the notes.*
 
 **Decision.** A deadline is an assignment to a reserved field of its cart. A read that finds it passed checks that with two clocks, and saves an ordinary write before it answers. That write ends
 what the deadline's writer knew of, and what two owners held when the deadline passed. A background sweep reads the carts that no client does.
@@ -51,7 +56,7 @@ Every command that sets a deadline reads its key first in any case. So that read
 reads carry one empty byte each way. If two clocks are over a second apart the read hears a third, so one fast clock does not make every deadline late. Over HTTP a deadline is therefore a request of its own, and not one of a write's
 changes. That also keeps it out of idempotency records, where a retry with a later time would have passed for a different request.
 
-A `SET … EX` must not be refused while any W nodes are in reach, so its read may find no second clock, even among the fallbacks. It then stores the lifetime alone, and the first sweep that reaches two clocks starts to count it. Such a deadline [takes only what its writer saw](bug-late-lifetime-takes-later-adds.md).
+A `SET … EX` must not be refused while any W nodes are in reach, so its read may find no second clock, even among the fallbacks. It then stores the lifetime alone, and the first sweep that reaches two clocks starts to count it. Such a deadline [takes only what its writer saw](bugs/late-lifetime-takes-later-adds.md).
 
 A node remembers one thing: the latest time that two clocks have been seen to reach. With that, a read of a cart that is due takes two round trips: one to read, and one to write. Without it, as for the first such cart in a while, it takes four.
 

@@ -1,3 +1,8 @@
+---
+topic: Membership, catching up and repair
+summary: "carts come out of a backup, or out of formats 1 and 2, with no cluster."
+---
+
 # An export merges stopped disks in one pass
 
 *2027-01-08. Status: current.*

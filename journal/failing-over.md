@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "a check for balancers, stale reads by prefix, and how a proxy is known."
+---
+
 # A cut-off side fails one check, and goes on selling
 
 *2027-01-10. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Reads and writes
+summary: "each node judges its peers by its own unanswered requests, and gossip carries no verdicts."
+---
+
 # Each node judges its peers for itself
 
 *2027-01-04. Status: partly superseded. [Fixed deadlines](deadlines.md) now decide when a write is refused and how it

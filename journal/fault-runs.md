@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "millions of recorded operations gave no wrong answer, though an independent recorder found late and refused ones."
+---
+
 # Injecting faults into real processes
 
 *2027-01-04. Status: current. The runs are a record, and each names its commit.*

@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "why a heal stalled, and what each cure gained."
+---
+
 # A cut and its heal no longer multiply a read's work
 
 *2027-01-08. Status: current. [Two more causes of the stall](rejoins-that-end.md) have since been found.*

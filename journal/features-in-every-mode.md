@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "a clock that had jumped, two wrong words of the feed, and two races of checkouts."
+---
+
 # What a search of features in every mode found
 
 *2027-01-10. Status: fixed. Run and traced by a model that had written none of the code.*
@@ -20,7 +25,7 @@ The simulator could not show the first: it moves the wall clock alone, and lacks
 
 | Finding | Why |
 |---|---|
-| Five 410s beside a lost disk | The other owners had missed changes, which is [a stated cost](bug-feed-lost-changes-with-nodes.md#a-delete-that-one-owner-saved). The judge cannot see that, and these were traced by their faults alone |
+| Five 410s beside a lost disk | The other owners had missed changes, which is [a stated cost](bugs/feed-lost-changes-with-nodes.md#a-delete-that-one-owner-saved). The judge cannot see that, and these were traced by their faults alone |
 | In a later run, `delete` for a cart whose only line was removed 0.6 s after its deadline | The removal's context was older, and nothing had read the cart since. Those are two ends that did not see each other. This was judged from the history and not replayed, and the judge still reports it |
 | Lines under two ids, and lines put back | Each had attempts on two sides of a split, as in [the proofs](proofs.md) |
 | Lost turns beside full disks, and in a data center with no partitions | No owner there was prompt, and the metric rose. `ring`, `overlaps` and `churn` lost none with all nodes prompt |

@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "the clock in each nonce lets links outlive a short pause, and a full stream drops one message where it dropped the link."
+---
+
 # A link outlives a short pause and a burst
 
 *2027-01-05. Status: current.*

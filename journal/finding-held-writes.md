@@ -1,3 +1,8 @@
+---
+topic: Membership, catching up and repair
+summary: "how a reader learns of every holder after restarts, old disks and slow links, and the one case that is left."
+---
+
 # Finding held writes
 
 *2027-01-08. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "once one key is written the rest are, from reads that were made in time."
+---
+
 # A transaction that has written one key writes the rest
 
 *2027-01-09. Status: current.*
@@ -7,7 +12,7 @@ A transaction that watches nothing holds its keys only if a command goes by what
 
 ## The problem
 
-Three known issues left a moved line in both carts: [a slow first write](bug-slow-write-splits-a-move.md), and [a close or a pause between the keys](bug-commands-on-several-keys-race.md#what-is-left).
+Three known issues left a moved line in both carts: [a slow first write](bugs/slow-write-splits-a-move.md), and [a close or a pause between the keys](bugs/commands-on-several-keys-race.md#what-is-left).
 They had one cause. Each key could still be refused after another was written, for a failed guard or for a client that had gone. Each earlier fix finished one more kind of key: those under 8 KiB, then those that only gain.
 
 ## Why an old read is safe

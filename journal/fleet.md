@@ -1,3 +1,8 @@
+---
+topic: Speed and scale
+summary: "pings and fallback searches multiplied into storms, and mirrored placement cut the packets."
+---
+
 # What running 600 nodes taught us
 
 *2027-01-04. Status: mirrors are now [made by number](mirrors.md), and not by name; the rest describes runs made before version 0.1. Later runs found [storms that

@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "a holder tells only the members that read its partitions, so a cut of 600 nodes heals."
+---
+
 # A holder tells only the members that read its partitions
 
 *2027-01-08. Status: current. It follows [the storms on the new data path](storms-on-the-new-path.md).*
@@ -24,7 +29,7 @@ Only the last was built.
 ## A first read
 
 It waits for the nine, and one of 600 is always down. Waiting for that one's silence would cost 1.6 s whenever a client goes round a dead node.
-But a write that only followers hear of lies on two of the nine, so the read may do without one, if the other eight have just answered and none holds anything. That was [wrong, and is gone](bug-reads-pass-over-a-holder.md).
+But a write that only followers hear of lies on two of the nine, so the read may do without one, if the other eight have just answered and none holds anything. That was [wrong, and is gone](bugs/reads-pass-over-a-holder.md).
 For that reason a write to one node, or with a copy beyond the nine, is told to every member. A spare third copy no longer goes beyond them.
 
 We reasoned this through, and did not extend the model, which has one partition. `traps/followers.rs` has a story for each rule.
@@ -89,4 +94,4 @@ Seed 400000000153 found it, at a draft of [later work](reads-through-an-outage.m
 But the other was cut off from the reader, which had no scope of its that named the partition, and so did not count it. A read now counts the owners and stand-ins of its own ring too.
 A reader whose ring differs from the writer's could still be misled in this way. We have no run that shows it. Waiting for all would cure that, and cost first reads 1.7 s whenever one of nine nodes has just died.
 
-A first read has since been made to wait for all. Trying to show that miss found [another](bug-reads-miss-a-joiner.md).
+A first read has since been made to wait for all. Trying to show that miss found [another](bugs/reads-miss-a-joiner.md).

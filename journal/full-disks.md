@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "a reserve of room keeps a full disk readable, and indexes have a limit."
+---
+
 # A full disk keeps a reserve, and indexes have a limit
 
 *2027-01-08. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Speed and scale
+summary: "a busy node waits a millisecond or two, so that packets and fsyncs are shared."
+---
+
 # Waiting briefly so that work is batched
 
 *2027-01-04. Status: current, except for the prefetcher, which [cold reads](cold-reads.md) replaced. The measurements

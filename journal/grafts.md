@@ -1,6 +1,11 @@
+---
+topic: Clients and operators
+summary: "a merged unit's dot is worked out from the guest's, so merges count once with no plan and no idempotency key."
+---
+
 # Merging carts by deriving their dots
 
-*2027-01-05. Status: current, but grafts alone were not enough. A merge now [claims its lines first](bug-merge-of-a-guests-cart.md), and heeds its idempotency key.*
+*2027-01-05. Status: current, but grafts alone were not enough. A merge now [claims its lines first](bugs/merge-of-a-guests-cart.md), and heeds its idempotency key.*
 
 **Decision.** A merge gives each unit that it moves a dot that is worked out from the unit's dot in the guest's cart. We call that write a *graft*. Two merges that saw the same unit bring
 the same dot, so it counts once with no plan, no idempotency key and no time limit. The price is a few bytes for each merge, which stay in the shopper's cart for good.

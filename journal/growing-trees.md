@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "leaves divide, walks are on the channel, and an idle share of the link's cap is lent."
+---
+
 # Merkle leaves divide, and walks travel on the channel
 
 *2027-01-08. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Speed and scale
+summary: "packets leave twice in a turn, syncs come half as often, and fat LTO gained nothing that we could show."
+---
+
 # Packets leave in the middle of a turn, and the disk is synced half as often
 
 *2027-01-10. Status: current. It adds to [the waits of a read](waits-of-a-read.md).*

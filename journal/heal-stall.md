@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "a frame that was lost with its stream waited for half the length of the cut."
+---
+
 # A heal no longer waits for half the cut's length
 
 *2027-01-08. Status: current. The runs below used `1289b6fd`, the first of three cures. [Later runs](reads-through-an-outage.md) have the third.*

@@ -1,7 +1,12 @@
+---
+topic: Reads and writes
+summary: "limits for each sender added up to storms, so every retry and ping was paid for by receiver."
+---
+
 # One model of each peer's health, and one budget for asking again
 
 *2027-01-04. Status: mostly superseded by [homes and holders](homes-and-holders.md). It replaced the pings of [failure detection](failure-detection.md) and the probe of every member in
-[fixed deadlines](deadlines.md). [Refunds and a loan](bug-a-blip-left-requests-waiting.md) were added later.*
+[fixed deadlines](deadlines.md). [Refunds and a loan](bugs/a-blip-left-requests-waiting.md) were added later.*
 
 **Decision.** A node has one model of each peer (`health/`), and every role asks it. Every message beyond the first try of a request,
 whether a resend, a hedge or a ping, is paid for from one account for each peer (`budget.rs`), and nothing waives the price. A data

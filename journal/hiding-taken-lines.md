@@ -1,6 +1,11 @@
+---
+topic: Clients and operators
+summary: "what only one attempt took keeps its dots, so a removal still finds it."
+---
+
 # A checkout hides its lines
 
-*2027-01-09. Status: current, from level 13. Below that a checkout ends its lines, and the sweep [puts some back](bug-retried-checkout-loses-a-line.md).*
+*2027-01-09. Status: current, from level 13. Below that a checkout ends its lines, and the sweep [puts some back](bugs/retried-checkout-loses-a-line.md).*
 
 **Decision.** A checkout's write leaves its lines live. Reads hide what every attempt at that request has taken, and contexts omit it. The sweep ends those lines together with the records, after five minutes and once every write from before then has arrived.
 

@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "clients' answers are judged by bounds on each quantity, with no knowledge of the store's code."
+---
+
 # Checking histories without looking inside the store
 
 *2027-01-04. Status: current. The checker has had two versions, and this entry covers both.*
@@ -79,7 +84,7 @@ that may hold an attempt's record (one disk if the attempt was never confirmed, 
   covers writes at W = N and writes from before the cluster was known to agree, until two disks are lost or the ring
   changes.
 - **`DEL`, `HDEL` and `HSET`** may replace anything written up to a second after their client hung up, and nothing
-  later, [whatever held the command up](bug-abandoned-command.md).
+  later, [whatever held the command up](bugs/abandoned-command.md).
 - **A page** of an object that has another page after it is never empty.
 
 ## Is the checker right?

@@ -1,3 +1,7 @@
+---
+topic: The disk
+---
+
 # Nobody votes on a copy with holes, unless enough others are whole
 
 *2027-01-08. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "all at once, and where that departs from the model."
+---
+
 # Homes and holders replace the coordinator's rounds
 
 *2027-01-08. Status: current.*

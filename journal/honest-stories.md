@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "stories pick traffic by meaning, and fail if their fault never happened. Before, two thirds passed with their messages renamed."
+---
+
 # Stories pick traffic by meaning, and fail if their fault never happened
 
 *2027-01-08. Status: current.*

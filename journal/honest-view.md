@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "a rejected node is not ready, hints are not a warning, and the charts open with their past."
+---
+
 # An honest view of a large cluster
 
 *2027-01-04. Status: current.*

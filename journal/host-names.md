@@ -1,3 +1,8 @@
+---
+topic: Membership, catching up and repair
+summary: "one name counted as one seed, so new nodes founded a second cluster. Each address is now a seed."
+---
+
 # A host name is a changing set of addresses
 
 *2027-01-08. Status: current.*

@@ -1,6 +1,11 @@
+---
+topic: Reads and writes
+summary: "coordinators wait for a slow issuer, where all 600 used to number their own writes."
+---
+
 # A hot cart waits for its issuers
 
-*2027-01-04. Status: current. A hot cart has since become [more patient](bug-overload-grows-a-hot-cart.md).*
+*2027-01-04. Status: current. A hot cart has since become [more patient](bugs/overload-grows-a-hot-cart.md).*
 
 **Decision.** All coordinators of a key ask the same few nodes for dots, in the same order. A write to a hot key waits for an issuer that
 is slow, and passes only one that is silent. Dots that a write does not use are cancelled reliably, and an issuer grants at most 64

@@ -1,3 +1,8 @@
+---
+topic: Speed and scale
+summary: "concurrent sets get a lane of their own, and unused dots no longer split a context."
+---
+
 # Why hot rows are long, and what was made cheaper
 
 *2027-01-10. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "plain requests bypass hyper, for 16 to 32% more throughput."
+---
+
 # A fast path for plain HTTP requests
 
 *2027-01-04. Status: current. It was [measured again](#measured-again) on 2027-01-05.*

@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "claiming dots on a majority cost a round trip, and doubled writes when no majority was in reach."
+---
+
 # Applying a retried write once, by agreeing on its dots first
 
 *2027-01-04. Status: superseded by [merging the attempts afterwards](twins.md). The code was removed in `d5ffe36`.*

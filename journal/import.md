@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "Redis names the keys that change and each is copied again, so no command is ever replayed."
+---
+
 # Importing by copying changed keys again
 
 *2027-01-05. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Membership, catching up and repair
+summary: "peers detect a process that was paused, put back to a snapshot or replaced."
+---
+
 # Detecting a process that was reverted or replaced
 
 *2027-01-04. Status: partly superseded. [A later entry](silent-peers.md) replaces the rules for long pauses and for

@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "a connection's waiting commands for one key share a read and a write, and are worked out in a pure crate."
+---
+
 # A connection's waiting commands for one key are one job
 
 *2027-01-08. Status: current.*

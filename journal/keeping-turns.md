@@ -1,3 +1,7 @@
+---
+topic: The network
+---
+
 # A command keeps to its owner, and an add's answer is sifted there
 
 *2027-01-08. Status: current.*

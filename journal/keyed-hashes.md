@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "a chosen item name could hide a write from repair, so clients' bytes are hashed with SipHash under a secret key."
+---
+
 # Hashing clients' bytes under a secret key
 
 *2027-01-04. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "carts of any size were served by storing their fields beside the row."
+---
+
 # Carts of any size, with their fields stored beside the row
 
 *2027-01-04. Status: superseded by [the cart's size limit](cart-limit.md). The code was last at `0442714`, in

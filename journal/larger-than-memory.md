@@ -1,3 +1,8 @@
+---
+topic: The disk
+summary: "20 GB on a node with 2 GiB showed two faults, both caused by the number of rows."
+---
+
 # Serving data that is larger than memory
 
 *2027-01-04. Status: current, except for the prefetcher, which [cold reads](cold-reads.md) replaced.*

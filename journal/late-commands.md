@@ -1,6 +1,11 @@
+---
+topic: Clients and operators
+summary: "those proofs refused good commands, so a node only looked for closed connections after a pause."
+---
+
 # Late Redis commands: look once after a pause, and prove nothing
 
-*2027-01-04. Status: current for writes that need no read. The others now [always look](bug-abandoned-command.md).*
+*2027-01-04. Status: current for writes that need no read. The others now [always look](bugs/abandoned-command.md).*
 
 **Decision.** A node that wakes from a pause looks once at each Redis connection, and ends those that the client has closed or half closed, with every
 command that was waiting on them. Nothing else drops or refuses a late command: as on Redis, a command that got no answer may run late. The code is

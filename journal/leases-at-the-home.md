@@ -1,3 +1,8 @@
+---
+topic: Reads and writes
+summary: "every write waits out the leases that lack it, and the next has a late holder's revoked. Also hurried looks."
+---
+
 # Leases at the home
 
 *2027-01-08. Status: current.*

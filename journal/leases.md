@@ -1,6 +1,11 @@
+---
+topic: Membership, catching up and repair
+summary: "owners lease their votes to each other, and a write waits for every holder or has its lease revoked."
+---
+
 # Reads that stay in their data center
 
-*2027-01-05. Status: current, but [no longer the default](bug-suspended-machine-reads-stale.md). [Later fixes](bug-leases-read-stale.md) track each write after all, and take back most of "What it gives up".*
+*2027-01-05. Status: current, but [no longer the default](bugs/suspended-machine-reads-stale.md). [Later fixes](bugs/leases-read-stale.md) track each write after all, and take back most of "What it gives up".*
 
 **Decision.** An owner may hold a *lease* from each other owner, and then answers reads alone, as fresh as a quorum. The price is that a write
 waits for every holder, and for about half a second when one falls silent. Nothing is tracked for each write: a coordinator that cannot reach a

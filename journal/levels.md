@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "an upgrade rolls and can go back until it is finished, and the finish spreads with every message."
+---
+
 # An upgrade rolls at the old level, and its finish spreads with every message
 
 *2027-01-08. Status: current.*
@@ -31,7 +36,7 @@ The check before a finish is not what makes it safe. A node could be put back be
 That is why `--without` can be offered, which a cluster needs if one of its nodes is always down. The check also wants all to know the same members: a node on an empty disk knows only itself, and would otherwise finish for everybody.
 
 The relabelling waits for two syncs on the node's own thread, once for each release. To do it elsewhere, the node would have to drop or keep every message meanwhile, and a frame that a working stream loses is slow to be sent again.
-A node that cannot relabel [goes on without its disk](bug-unlabelled-disk-deafens-its-node.md) until it can.
+A node that cannot relabel [goes on without its disk](bugs/unlabelled-disk-deafens-its-node.md) until it can.
 
 A new cluster begins at the newest level, or it would have the bugs that this cures. A wrong guess would finish somebody's upgrade, so a node rises only as it founds a cluster in which no member has ever held its name, and has no note of an earlier founding.
 Without that last rule, the wiped only seed of a cluster with one copy finished its upgrade, as independent testing by a model showed. It still can if the note is missing.

@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "a retry copied a plain number that held its own first copy. It now first ends what has been passed on."
+---
+
 # A half-moved line counts once, however it comes back
 
 *2027-01-10. Status: current, from level 13.*

@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "Noise over UDP and TCP costs about half of QUIC's CPU time for a message, and each node has its own key."
+---
+
 # One link to each peer, on Noise
 
 *2027-01-04. Status: current, except that [a short pause or a full stream no longer resets a link](fewer-resets.md). Credentials can now be [revoked](revocation.md), and [a link outlasts a silence](links-that-last.md).*

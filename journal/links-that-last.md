@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "a link keeps its keys through a cut and has a connection only while it needs one, so a heal makes no handshake and an idle member costs no packet."
+---
+
 # A link keeps its keys through a silence, and has a connection only while it needs one
 
 *2027-01-10. Status: current. It replaces "one cure for every failure" in [the link](link.md).*

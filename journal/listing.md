@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "a cursor is a partition and a position, so a scan can go on through any node while the ring changes."
+---
+
 # Listing keys with a cursor that no node remembers
 
 *2027-01-05. Status: current.*
@@ -77,5 +82,5 @@ A simulator story holds the disk still to show it.
 
 ## `DBSIZE`
 
-No node knows how many keys are live, since its trees count tombstones too. `DBSIZE` lists sixteen ranges of partitions at once, and stops each after about 8,000 keys, [once they have had as many on average](bug-dbsize-estimates-too-soon.md). Positions are
+No node knows how many keys are live, since its trees count tombstones too. `DBSIZE` lists sixteen ranges of partitions at once, and stops each after about 8,000 keys, [once they have had as many on average](bugs/dbsize-estimates-too-soon.md). Positions are
 keyed hashes, so the share of a range that it covered gives a fair estimate of the rest. The test with 200,000 keys requires it to be within 2%.

@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "every benchmark answer is checked, in bounded memory."
+---
+
 # A load generator that checks every answer
 
 *2027-01-04. Status: current. Its checks were extended when the rules for sets and retries changed, and this entry

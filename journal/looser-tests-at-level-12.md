@@ -1,3 +1,7 @@
+---
+topic: Testing
+---
+
 # Tests that ask for less since the fixes of level 12
 
 *2027-01-09. Status: open.*

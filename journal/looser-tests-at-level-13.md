@@ -1,3 +1,7 @@
+---
+topic: Testing
+---
+
 # Tests that ask for less at level 13
 
 *2027-01-10. Status: open.*

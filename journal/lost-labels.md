@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "a damaged large cart was set aside until its missing fields were fetched."
+---
+
 # Setting a damaged large cart aside
 
 *2027-01-04. Status: superseded by [the cart's size limit](cart-limit.md), which removed the form of cart that needed

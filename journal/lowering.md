@@ -1,6 +1,11 @@
+---
+topic: Carts and causality
+summary: "a lowering takes units that it saw, where it used to be a `set` that hid adds and outlived a checkout."
+---
+
 # Taking one off
 
-*2027-01-04. Status: replaced by [tickets and accounts](bug-concurrent-decrements.md), except for what it says of aliases.*
+*2027-01-04. Status: replaced by [tickets and accounts](bugs/concurrent-decrements.md), except for what it says of aliases.*
 
 **Decision.** A negative `HINCRBY` ends that many of the added units that its read saw, lowest first, and makes nothing new. It is a `set` only
 if some must come off an assigned value, or if the result is zero or less. Since that ends part of an add, the [aliases](twins.md) between two

@@ -1,3 +1,8 @@
+---
+topic: Membership, catching up and repair
+summary: "within a data center, copies share a machine or a rack only when they must."
+---
+
 # Keeping copies on different machines and racks
 
 *2027-01-04. Status: current.*

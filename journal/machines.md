@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "one command runs a node on each core, and a test runs a cluster from the package."
+---
+
 # One command for a machine, and one script for a release
 
 *2027-01-04. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "a background request is resent only when it is proved lost, so a slow link no longer stops catching up."
+---
+
 # Telling a lost background request from a late one
 
 *2027-01-04. Status: replaced by [walks on the channel](growing-trees.md).*

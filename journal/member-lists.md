@@ -1,3 +1,8 @@
+---
+topic: Membership, catching up and repair
+summary: "founding 600 nodes takes a twentieth of the gossip, and a join costs a node the same at any size."
+---
+
 # Spreading the member list
 
 *2027-01-04. Status: current.*

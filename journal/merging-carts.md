@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "the merge first stored what it would move, so that a retry repeated exactly the same add."
+---
+
 # Merging a guest's cart with a stored plan
 
 *2027-01-04. Status: superseded by [grafts](grafts.md). The code was last at commit `e889645`.*

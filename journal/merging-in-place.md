@@ -1,3 +1,8 @@
+---
+topic: Speed and scale
+summary: "a merge costs what its delta does. Encoding and decoding still cost what the row does."
+---
+
 # Rows merge in place
 
 *2027-01-10. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Membership, catching up and repair
+summary: "members are placed by a number within their data center, which takes a node's peers from 135 to 2."
+---
+
 # Mirrors by number
 
 *2027-01-04. Status: current.*

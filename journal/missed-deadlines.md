@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "a checkout drops a renewal that it could not see, so that takes no later add."
+---
+
 # A checkout drops the deadlines that it missed
 
 *2027-01-08. Status: from level 12, footings are replaced by [flags and drops](flags-and-drops.md).*
@@ -47,7 +52,7 @@ It would still lose the add if both sides removed the same line, since that row 
 - Two sides that empty a cart only between them drop no deadline. Neither saw it empty, and the row is that of a cart which never was.
 - An add can be amended *to* a birth that is itself about to be amended. A merge keeps the later of two amended births, so it outlives its cart.
 - An unanswered renewal through an owner that missed a shorter deadline brought lines back. From level 13 it [waits for a second owner](seconding-renewals.md).
-- An old deadline whose lines were all removed takes no other line after an upgrade. That was listed as a bug, but formats 4 and 5 showed such a cart with no deadline, and [it may have been emptied](bug-line-outlives-its-cart.md). Its test now demands the line.
+- An old deadline whose lines were all removed takes no other line after an upgrade. That was listed as a bug, but formats 4 and 5 showed such a cart with no deadline, and [it may have been emptied](bugs/line-outlives-its-cart.md). Its test now demands the line.
 
 ## The model of hiding
 

@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "the handshake states the wire version, and the newer build decides whether the two can work together."
+---
+
 # The newer build decides whether two versions can talk
 
 *2027-01-05. Status: the handshake is current; [levels](levels.md) replace the rule for what may change.*

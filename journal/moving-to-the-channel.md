@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "messages move as they are replaced, and what the layers above can rely on."
+---
+
 # Messages move to the channel as they are replaced
 
 *2027-01-08. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "the simulator excused any missed degraded write beside a cut, and anything after a revert. It now names five known bugs instead."
+---
+
 # The simulator excuses only what the contract does, and names the rest
 
 *2027-01-08. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Reads and writes
+summary: "a data center's only machine reads by quorum. [A patch](no-lease-without-a-timekeeper.patch) that waits every lease out took writes past 2 s."
+---
+
 # No lease without a timekeeper
 
 *2027-01-08. Status: current, but writes now [wait every lease out](leases-at-the-home.md).*
@@ -6,7 +11,7 @@
 
 ## The problem
 
-[Two cases were left](bug-leases-read-stale.md#what-is-left) in which a local read was stale and did not say so. A data center's only machine went by its own clock, which a suspension stops.
+[Two cases were left](bugs/leases-read-stale.md#what-is-left) in which a local read was stale and did not say so. A data center's only machine went by its own clock, which a suspension stops.
 And a write is answered at 1.7 s whatever has become of the leases, so a holder can miss it for a second. The second is still open.
 
 ## Options

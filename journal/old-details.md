@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "a second write removed a line's oldest details, which let a clock choose what is kept."
+---
+
 # Removing old details with a second write
 
 *2027-01-05. Status: withdrawn. Commit `4edd228` had the code.*

@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "one cluster launcher, admin client and plotter replaced three or four copies of each."
+---
+
 # One launcher, one admin client and one plotter
 
 *2027-01-04. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "any node gathers the whole cluster's state on demand, and nothing is sent while nobody looks."
+---
+
 # Operating the whole cluster through any one node
 
 *2027-01-04. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Reads and writes
+summary: "a starved node slows its clock and closes its door early, which took 120 nodes from 600 writes a second to 25,000."
+---
+
 # A starved node slows its clock, and closes its door early
 
 *2027-01-09. Status: current. It amends [the door](busy-nodes.md), and [a saturated node now slows its clock too](saturated-clusters.md).*

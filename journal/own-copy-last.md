@@ -1,3 +1,8 @@
+---
+topic: Membership, catching up and repair
+summary: "a reverted node has nothing to undo, which closed three ways to lose a write."
+---
+
 # The coordinator stores its own copy last
 
 *2027-01-05. Status: superseded by [dots at the home](dots-at-the-home.md#the-defence-that-went). It replaced the undoing of writes that [incarnations](incarnations.md#reverts) describes.*

@@ -1,8 +1,13 @@
+---
+topic: Clients and operators
+summary: "old writes become notes of their dots, and no connection is closed."
+---
+
 # A connection's old writes become notes of their dots
 
 *2027-01-08. Status: current.*
 
-**Decision.** When a connection's memory of [its own writes](bug-connection-loses-its-order.md) is full, the oldest keys keep only their dots, in about 30 bytes each. A command fails only while its read lacks such dots.
+**Decision.** When a connection's memory of [its own writes](bugs/connection-loses-its-order.md) is full, the oldest keys keep only their dots, in about 30 bytes each. A command fails only while its read lacks such dots.
 The oldest notes are dropped, and those writes then count as another client's. No connection is closed.
 
 ## The problem

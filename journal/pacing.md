@@ -1,3 +1,8 @@
+---
+topic: Membership, catching up and repair
+summary: "whoever asks pays for the request and its reply, which made the cap on each link hold."
+---
+
 # Capping and pacing background traffic
 
 *2027-01-04. Status: current.*

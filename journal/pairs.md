@@ -1,3 +1,7 @@
+---
+topic: The network
+---
+
 # Two owners promise each other, so that either can restart while the third is away
 
 *2027-01-08. Status: current.*

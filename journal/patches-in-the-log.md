@@ -1,3 +1,8 @@
+---
+topic: The disk
+summary: "an add to 5,000 lines logs 12 KB where it logged 304, but still walks the whole row."
+---
+
 # A long value is logged as a patch of its last one
 
 *2027-01-10. Status: current.*

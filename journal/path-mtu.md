@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "datagrams start large, and shrink only when they seem to vanish. The link has a simpler rule now."
+---
+
 # Path MTU, with no probes on a healthy path
 
 *2027-01-04. Status: replaced by a simpler rule, in [the link](link.md#path-mtu). The crate `mtu` was last at `0442714`.*

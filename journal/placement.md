@@ -1,3 +1,8 @@
+---
+topic: Membership, catching up and repair
+summary: "consistent hashing with bounded loads keeps the fullest node within 1.16 times the mean."
+---
+
 # Placing partitions on nodes
 
 *2027-01-04. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "copies that wait in the channel brought records along at a heal, so stories now let a cut be noticed first."
+---
+
 # Making the stories of records need their rules again
 
 *2027-01-08. Status: most of these rules went with [receipts](receipts.md). It follows [honest stories](honest-stories.md).*

@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "one round trip at any size of cluster, where it took three."
+---
+
 # A slow pong gives links their patience at once
 
 *2027-01-09. Status: current. It replaces the four calls of [telling a slow link from a cut](slow-or-cut.md).*

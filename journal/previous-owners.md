@@ -1,3 +1,8 @@
+---
+topic: Membership, catching up and repair
+summary: "a voter tells a newcomer whom to catch up from, so that a dead stranger holds nobody up."
+---
+
 # A voter tells a newcomer whom to catch up from
 
 *2027-01-04. Status: current. Founding 600 nodes under load is still [a known defect](../docs/known-issues.md).*

@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "sets that came with text show together, and a line that survives a removal keeps its details."
+---
+
 # A line keeps its own price
 
 *2027-01-08. Status: current.*

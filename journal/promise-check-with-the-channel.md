@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "39 recorded runs lost no write, and showed an older bug that refuses writes after jumps of the clock and a heal."
+---
+
 # The promises, checked with the channel
 
 *2027-01-08. Status: current.*
@@ -47,12 +52,12 @@ The suspect is `LIVES_REMEMBERED`: late messages of four earlier lives push out 
 
 On two carts, a degraded request in a data center that was cut off set some lines and removed others. A shopper then removed one of the set lines on the other side, with the context of a degraded read in one case
 and an updated context in the other. Reads there, `strict` ones too, lacked that line and still had the rest. It ended with the heal.
-That is [a known bug](bug-edit-shows-before-its-cause.md), and the first request was beyond the cut.
+That is [a known bug](bugs/edit-shows-before-its-cause.md), and the first request was beyond the cut.
 
 ### Two strict reads were refused just after a heal (81014, two findings)
 
 They came 2.7 s after a cut of a data center had healed, and 2.6 s after a clock that had jumped 45 days was put right. The node with that clock owned both keys. No answer was wrong.
-It looks like [the known bug in reads of every owner](bug-degraded-after-a-clock-jump.md). But the record does not give a read's R, the jump ahead was 9 s old, and the load average was about 90, so the cause is not certain.
+It looks like [the known bug in reads of every owner](bugs/degraded-after-a-clock-jump.md). But the record does not give a read's R, the jump ahead was 9 s old, and the load average was about 90, so the cause is not certain.
 
 ## What the recorder cannot see
 
@@ -114,5 +119,5 @@ It looks like [the known bug in reads of every owner](bug-degraded-after-a-clock
 After the last change to the protocol, another independent run covered thirteen modes, with seeds 492301 to 492313, on a busy machine. None of 335,102 saved attempts was lost.
 Eleven modes had no avoidable finding.
 
-- `undead` 492309 had 4: a stored write's retries were [refused as too large](bug-full-cart-refuses-a-retry.md).
+- `undead` 492309 had 4: a stored write's retries were [refused as too large](bugs/full-cart-refuses-a-retry.md).
 - `links,long` 492312 had 18. Seventeen reads missed a saved write, one of them strict, and one showed a removed item. All came in a cut between random pairs, within 0.18 s of the write. They were not traced.

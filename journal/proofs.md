@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "each trigger of the known issues against its argument, and two that the arguments did not cover."
+---
+
 # What no store can do: the proofs
 
 *2027-01-09. Status: current. The arguments are a model's, on paper. The tests show only that Cartwheel behaves as they predict.*
@@ -7,7 +12,7 @@
 ## The problem
 
 The known issues mixed bugs with things that nothing could cure, so the list could never be empty, and each round tried the same cases again.
-But the label has been wrong [before](bug-many-attempts-shown-from-memory.md), and it stops people from looking. So each entry's triggers were read one by one against its argument.
+But the label has been wrong [before](bugs/many-attempts-shown-from-memory.md), and it stops people from looking. So each entry's triggers were read one by one against its argument.
 
 ## What the proofs assume
 
@@ -100,7 +105,7 @@ Any store either makes it in both runs, and counts it twice in the first, or in 
 
 Reverted nodes save a set under the dot of a removed write. [It is mended](stranded-edits.md) if some node learns of the revert, and a copy with the replaced value meets one with the set.
 
-*No copy has the replaced value any more.* Let the first run make *k* sets of one line and remove it, and the reverted run make set *p* again. A late copy of the first run's set must not count, and this one must. [That takes Ω(*k*) bits](bug-revert-loses-a-write.md#why-no-fix-is-complete).
+*No copy has the replaced value any more.* Let the first run make *k* sets of one line and remove it, and the reverted run make set *p* again. A late copy of the first run's set must not count, and this one must. [That takes Ω(*k*) bits](bugs/revert-loses-a-write.md#why-no-fix-is-complete).
 
 *The revert itself can be unknowable.* Let a node commit *k* times, and a peer hear of it all. In one history the node boots from a copy of its disk as of commit *p*. In the other it is reverted to just before *p*, makes that commit with fresh randomness, and crashes.
 The peer tells them apart only by knowing the randomness of *p*, for every *p*, unless the two commits differ in a way that its rows still show.
@@ -120,7 +125,7 @@ Our checkouts, expiry and short contexts do not, so we wait for a sign, and thes
 The hypervisor gives no sign. Two nodes that are cut off save *k* edits of one line, each in the place of the last, and draw fresh randomness *r*(1) to *r*(*k*). Each edit is read, and then removed through other nodes, of which the two hear nothing. Those may keep any older value of the line.
 Now put the two back, clocks included, to just after edit *p*. Or put them back to just before it, and let the shop send it again, for which they draw *r*′(*p*). The line must end empty in the first history, and have the new edit in the second.
 
-The two nodes' states differ only in that draw. All other nodes have had the same inputs, so they have the same proof of a revert and the same old value. They must therefore tell *r*(*p*) from a fresh draw, for every *p*, [which takes Ω(*k*) bits](bug-revert-loses-a-write.md#why-no-fix-is-complete).
+The two nodes' states differ only in that draw. All other nodes have had the same inputs, so they have the same proof of a revert and the same old value. They must therefore tell *r*(*p*) from a fresh draw, for every *p*, [which takes Ω(*k*) bits](bugs/revert-loses-a-write.md#why-no-fix-is-complete).
 So a store that never brings the removed edit back loses the new one. Where a copy still has the replaced value, we keep the line.
 
 The two stories that begin with `reverted_around_a_deleted_put` are these histories, and one checks that every disk has the same row in both.
@@ -147,7 +152,7 @@ The cost is that a cluster which is restored from before its growth has no stric
 
 ## Not proved: holders whose disks have failed
 
-The entry on copies out of reach also listed [a holder that is in reach with a failed disk](bug-reads-pass-over-failed-holders.md). That node is not silent, and knows which partitions it held, so the runs can be told apart.
+The entry on copies out of reach also listed [a holder that is in reach with a failed disk](bugs/reads-pass-over-failed-holders.md). That node is not silent, and knows which partitions it held, so the runs can be told apart.
 A store could call their reads degraded. One failed disk would then stop those strict and Redis reads until it is mended, or until its node is stopped, which would make them miss the write again. That is a trade-off and no proof. The bug has since been fixed without that cost, by having the holder name the nodes with the other copies.
 
 ## Right as they are

@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "cursors and confirmations as sets of bits, and slices of half a millisecond. Warming healed links gained nothing."
+---
+
 # Pulls work on groups of partitions, in slices
 
 *2027-01-10. Status: current. It amends [pulls](pulls.md).*

@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "a log of changed keys replaced handoff, and the walks of trees after a restart."
+---
+
 # Nodes pull what they missed, by a log
 
 *2027-01-08. Status: current, but their state is now kept [by the group](pulls-by-the-group.md).*

@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "what kept the slowest read in a hundred over 50 ms, even with processor time to spare."
+---
+
 # Reads keep 50 ms through an outage, at a low rate
 
 *2027-01-08. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "an idempotency record is the value of a dot, so whatever moves rows moves it too."
+---
+
 # An idempotency record is the value of a dot
 
 *2027-01-08. Status: current. It replaces the delivery of records in [merging retried writes](twins.md).*
@@ -8,8 +13,8 @@ No store takes the dot without the value. So deltas, pulls, walks of trees, hand
 ## The problem
 
 A record travelled apart from the dots that it was about. Eight rules and five states (unconfirmed, undelivered, unsettled, recent, dormant) kept them roughly together, in over
-1,600 lines, with a verdict after every keyed write and a second fsync before it. [Retries still counted twice](bug-retry-counts-twice.md) after old disks,
-[and on an owner that had a row by repair](bug-settled-twin-travels-alone.md). For 65 minutes after a restart every record was sent to every owner, so [a drained cluster never settled](bug-drained-cluster-does-not-settle.md).
+1,600 lines, with a verdict after every keyed write and a second fsync before it. [Retries still counted twice](bugs/retry-counts-twice.md) after old disks,
+[and on an owner that had a row by repair](bugs/settled-twin-travels-alone.md). For 65 minutes after a restart every record was sent to every owner, so [a drained cluster never settled](bugs/drained-cluster-does-not-settle.md).
 
 ## Options
 
@@ -43,7 +48,7 @@ So writes to many carts still miss the target of 80%. Each costs every owner two
 
 - A read shows over sixteen attempts, every disk that has them is lost, they are removed, and then retried. Only a bounded context was left of them.
 - If each of two copies lacks over 8,192 of the other's receipts, a read is degraded until a pull has ended, and [shows only one of them](uncompared-copies.md).
-- A stand-in whose copy of a hot cart is full of gaps takes the owners' row with only the receipts of its gaps, since all would be a gigabyte. An owner that pulls that row before any other owner's, and has a twin of an older write, counts both until its next pull. That is [fixed](bug-backfill-without-receipts.md).
+- A stand-in whose copy of a hot cart is full of gaps takes the owners' row with only the receipts of its gaps, since all would be a gigabyte. An owner that pulls that row before any other owner's, and has a twin of an older write, counts both until its next pull. That is [fixed](bugs/backfill-without-receipts.md).
 - A salvaged disk cannot tell a lost value from one that has aged out. It forgets both kinds of dot and fetches them again, but only for the first 48 MiB of rows.
 - A value's three hours begin again on each node that fetches it.
 

@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "a leaver sent each idempotency record once, to its successor."
+---
+
 # A leaver's idempotency records go only to its successor
 
 *2027-01-05. Status: superseded by [receipts](receipts.md). It changed one rule of [merging retried writes](twins.md).*

@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "commands run concurrently and stay in order for each key, and a queue beat futures by about a fifth."
+---
+
 # Running a Redis pipeline
 
 *2027-01-04. Status: current, except for `MULTI`, which [became a real transaction](transactions.md), and for commands that wait, which are now [gathered into jobs](jobs.md).*

@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "a pull has a goal and a holder gets its backer again, but a saturated cluster still falls behind at a heal."
+---
+
 # A pull has a goal, and a holder gets its backer again
 
 *2027-01-09. Status: current. It follows [faults that made work](faults-that-made-work.md) and [pulls](pulls.md).*

@@ -1,3 +1,8 @@
+---
+topic: Reads and writes
+summary: "pinging a data center that was cut off broke every link to it, so it is now left alone."
+---
+
 # A data center that is cut off is left alone
 
 *2027-01-05. Status: current.*

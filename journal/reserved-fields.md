@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "they are fields that no client can name, and a key that got both a `SET` and an `HSET` shows both."
+---
+
 # Strings and details as reserved fields
 
 *2027-01-04. Status: current.*

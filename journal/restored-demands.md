@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "as expected failures."
+---
+
 # Old demands stand beside the looser bounds
 
 *2027-01-09. Status: current.*

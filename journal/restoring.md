@@ -1,3 +1,8 @@
+---
+topic: Membership, catching up and repair
+summary: "a restore makes a new cluster, after a drill took over production's node names."
+---
+
 # A restored backup is a new cluster
 
 *2027-01-04. Status: current.*
@@ -40,7 +45,7 @@ shared seed or address.
 
 ## New nodes with the old file
 
-*2027-01-09.* A machine with no copy has only the old file. It took writes while no restored seed was up, and [kept them until an operator restarted it](bug-machine-passes-over-a-restore.md#writes-that-were-taken-before-any-seed-was-up).
+*2027-01-09.* A machine with no copy has only the old file. It took writes while no restored seed was up, and [kept them until an operator restarted it](bugs/machine-passes-over-a-restore.md#writes-that-were-taken-before-any-seed-was-up).
 
 A restore now leaves a note that the new cluster takes the old one's place, unless it is given `--drill`. A node that has been in no cluster for five seconds asks its seeds, and one with the note tells it the name.
 The node writes the note itself, starts again in the same process, relabels its directory and hands its writes over. The note comes first, so a crash in the relabelling is finished at the next start.

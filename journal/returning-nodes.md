@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "a node that restarts in a busy cluster catches up before it opens, and pulls give way on a saturated one."
+---
+
 # A returning node catches up before it opens, and repair gives way
 
 *2027-01-10. Status: current. It follows [pulls by the group](pulls-by-the-group.md).*

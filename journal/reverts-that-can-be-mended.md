@@ -1,8 +1,13 @@
+---
+topic: Carts and causality
+summary: "a refused edit, a twin, a decrement and a put in a pile are kept. A saved edit under a removed dot is not."
+---
+
 # Four losses after a revert that no proof excused
 
 *2027-01-09. Status: current, but for the refused set or put, which [a later mechanism](stranded-edits.md) now mends along with saved ones.*
 
-**Decision.** [Two proofs](bug-revert-loses-a-write.md#why-no-fix-is-complete) excuse like writes, replaced ones and older removals after a node is put back together with its witness. Four other cases had been listed with them, and are now mended. One more stays open.
+**Decision.** [Two proofs](bugs/revert-loses-a-write.md#why-no-fix-is-complete) excuse like writes, replaced ones and older removals after a node is put back together with its witness. Four other cases had been listed with them, and are now mended. One more stays open.
 All were tried in the simulator alone.
 
 ## A refused set or put
@@ -23,7 +28,7 @@ A context from the lost past can also have the very dot that its write is offere
 
 ## A twin
 
-An alias that arrived after one twin had moved was dropped, and the other twin then moved without it. [No rule of merging](bug-revert-loses-a-write.md#a-third-independent-attack) can mend that order, but only the store caused it, by filing receipts before their row.
+An alias that arrived after one twin had moved was dropped, and the other twin then moved without it. [No rule of merging](bugs/revert-loses-a-write.md#a-third-independent-attack) can mend that order, but only the store caused it, by filing receipts before their row.
 It now merges the alias with that row too. So the test of rows in that order is replaced by `a_twin_that_brings_its_alias_after_that_has_been_dropped_counts_once`, and by the story `a_twin_that_comes_after_the_other_has_moved_counts_once`.
 
 ## A decrement

@@ -1,3 +1,7 @@
+---
+topic: Carts and causality
+---
+
 # A revert is told by the hypervisor, where it can be
 
 *2027-01-08. Status: current.*
@@ -7,8 +11,8 @@ lost their hashes, and a node that wakes waits for more of the peers that may kn
 
 ## The problem
 
-A node that is [reverted together with its witness](bug-revert-loses-a-write.md) issues dots again, and two equal adds then count as one. No bounded row can tell them apart, so the sign must come from outside.
-Two puts with one dot could also stay on different replicas for good, and a reverted owner answered strict reads while [a slow witness](bug-ousted-owners-read-stale.md) knew better.
+A node that is [reverted together with its witness](bugs/revert-loses-a-write.md) issues dots again, and two equal adds then count as one. No bounded row can tell them apart, so the sign must come from outside.
+Two puts with one dot could also stay on different replicas for good, and a reverted owner answered strict reads while [a slow witness](bugs/ousted-owners-read-stale.md) knew better.
 
 ## The counter
 
@@ -26,7 +30,7 @@ The tests use a file in the device's place. No real hypervisor has been tried.
 Repair sends an object's values with its row. A replica now compares each with its own, if either side has no hash of it. Where they differ it gives both their hashes back, and the usual rule moves them.
 A version that must move is hashed first too. Otherwise two values with no hash would move to one new dot, and collide again. The receiver of a pile so reads as many values as its sender.
 
-Each lane also keeps at least one hash, which [was measured](bug-pile-of-many-lanes-loses-a-put.md#the-attempt-that-failed) at 14 bytes for 66 lanes. Alone that cured little. Now it makes the rows differ, which is all that repair needs.
+Each lane also keeps at least one hash, which [was measured](bugs/pile-of-many-lanes-loses-a-put.md#the-attempt-that-failed) at 14 bytes for 66 lanes. Alone that cured little. Now it makes the rows differ, which is all that repair needs.
 
 One case is left. A replica misses the second put, and takes enough later ones of that lane to drop the hash before any repair. The rows are then equal, and nothing sends the values.
 Digests that covered values would end it, but every delete would have to read the values that it ends, and old disks would need a pass over them all. That was not built. From level 13, [each lane keeps the sum of the hashes that it drops](reverts-that-can-be-mended.md#a-put-in-a-pile).

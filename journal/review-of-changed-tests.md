@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "a review of which are less strict, and whether the design allows it."
+---
+
 # The tests that changed with the data path
 
 *2027-01-08. Status: current. The verdicts are model-labelled, by a model that wrote none of the changes.*

@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "the search and two planted bugs prove less, and two bugs in deadlines that a checkout missed."
+---
+
 # The last tests that changed for 0.2
 
 *2027-01-08. Status: current.*

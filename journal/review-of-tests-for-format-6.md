@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "which are less strict, and why nine planted bugs were no longer caught."
+---
+
 # The tests that changed for format 6
 
 *2027-01-08. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "one rule of the checker excuses an open bug, and the rest are as strict or were wrong."
+---
+
 # The last tests that changed for format 7
 
 *2027-01-09. Status: current.*
@@ -6,7 +11,7 @@ A model that wrote none of them read the changes to existing tests and checkers 
 
 | Change | Verdict |
 |---|---|
-| `dac68792`: the checker excuses a nil beside a removal of its line | **Less strict, and the old rule was right.** It excuses [an open bug](bug-removed-add-answers-nil.md), and more: also a removal in the add's own data center, or one that was refused. Its uses are not counted. It hides no loss and no wrong number |
+| `dac68792`: the checker excuses a nil beside a removal of its line | **Less strict, and the old rule was right.** It excuses [an open bug](bugs/removed-add-answers-nil.md), and more: also a removal in the add's own data center, or one that was refused. Its uses are not counted. It hides no loss and no wrong number |
 | `d7858e1c`: a later take may get a line that an earlier one's retry put back | The old rule was wrong, since the manual says that such a line returns. It needs an attempt that lacked the line, and attempts that took no turns |
 | `7affd1f3`: a `CART.ADD` out of turn is a matter of time while the metric of lost turns rises | The old rule was wrong, and this is the rule of every other command. Any lost turn in the data center at that time excuses it, whatever its key |
 | `fafa3bbd`: a story's checkout reads before the cut | Its assertions are the same. It no longer covers a checkout whose read was degraded |
@@ -17,7 +22,7 @@ A model that wrote none of them read the changes to existing tests and checkers 
 | The stories of turns may allow nil | Only new stories do, in which owners change or restart |
 | `1c972afd`: two stories went with the fix that was undone | Less strict, as the product is. An expected failure shows the bug |
 
-No new passing test expects a loss. `a_checkout_that_is_stored_after_a_merge_takes_nothing_from_the_shopper` expects a line that was taken to stay in the other cart. That is right if the take's answer was lost, and otherwise [an open bug](bug-checkout-gets-moving-lines.md).
+No new passing test expects a loss. `a_checkout_that_is_stored_after_a_merge_takes_nothing_from_the_shopper` expects a line that was taken to stay in the other cart. That is right if the take's answer was lost, and otherwise [an open bug](bugs/checkout-gets-moving-lines.md).
 
 ## Live tests that a busy machine could flip
 

@@ -1,6 +1,11 @@
+---
+topic: The network
+summary: "removing a node revokes the credentials that its name had until then, and the node is told why it is refused."
+---
+
 # Removing a node revokes its credential
 
-*2027-01-05. Status: current, except that [a removal no longer goes by time](bug-removal-leaves-a-credential.md), and [removals and refusals are signed](signed-orders.md).*
+*2027-01-05. Status: current, except that [a removal no longer goes by time](bugs/removal-leaves-a-credential.md), and [removals and refusals are signed](signed-orders.md).*
 
 **Decision.** `cartwheel remove` writes a time into the member's record, and every credential of that name that was issued until then is revoked. The record
 spreads by gossip, and each node's transport then refuses links with those credentials. A refused node is told why, stops, and keeps its disk until an

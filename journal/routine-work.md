@@ -1,3 +1,7 @@
+---
+topic: Clients and operators
+---
+
 # Routine work asks about one node's partitions
 
 *2027-01-08. Status: current.*
@@ -33,4 +37,4 @@ A yes reserves nothing. A reservation through an open route would let any caller
 
 ## Wrong guesses
 
-Votes alone seemed enough. But a read with an owner down also needs [most of the cluster](bug-ousted-owners-read-stale.md) to agree on who has been removed. With a data center down and two nodes in each of the others, no node can be spared.
+Votes alone seemed enough. But a read with an owner down also needs [most of the cluster](bugs/ousted-owners-read-stale.md) to agree on who has been removed. With a data center down and two nodes in each of the others, no node can be spared.

@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "a row is one list of dot ranges, and a busy line gets its own counter, so a hot cart stays small."
+---
+
 # How a row is stored, and how a hot cart stays small
 
 *2027-01-04. Status: current. What a `set` does to a row was [changed later](assignments.md).*

@@ -1,3 +1,8 @@
+---
+topic: Reads and writes
+summary: "600 real nodes stopped for good in any overload, until a node with no time to spare slowed its clock too."
+---
+
 # A saturated node of a large cluster slows its clock, and lateness keeps a write near its owners
 
 *2027-01-10. Status: current. It amends [the slow clock](overloads-that-end.md).*

@@ -1,6 +1,11 @@
+---
+topic: The network
+summary: "all waits for silence begin at 100 ms, and homes widen with age."
+---
+
 # Saving a write in time, on any W nodes
 
-2027-01-08
+*2027-01-08. Status: current.*
 
 ## The problem
 

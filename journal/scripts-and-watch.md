@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "each is built of jobs on one key, which already take turns."
+---
+
 # Scripts, `WATCH`, `RENAME` and transactions on several keys
 
 *2027-01-08. Status: current.*

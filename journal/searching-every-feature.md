@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "random search had no merges, checkouts, types or feed. With them it finds fourteen old bugs, and found nine new ones."
+---
+
 # Random search uses every feature
 
 *2027-01-09. Status: current.*
@@ -119,5 +124,5 @@ The simulator's profile ran 2,800 seeds with the copied steps and 1,200 with the
 
 ## Merges with `max` are left out of the short runs
 
-The story `terms` failed in two runs of an earlier form of this search, with restarts and with all faults. We suspect [the lines that a login leaves](bug-login-leaves-lines-with-the-guest.md), but traced neither run.
+The story `terms` failed in two runs of an earlier form of this search, with restarts and with all faults. We suspect [the lines that a login leaves](bugs/login-leaves-lines-with-the-guest.md), but traced neither run.
 It is left out of `scripts/test` until that is done. A review by a model holds that it should run there, since the judge already excuses that bug.

@@ -1,3 +1,8 @@
+---
+topic: Reads and writes
+summary: "why reads took them in an outage, and how a crowd backs off from a hot cart."
+---
+
 # A read seldom takes a second round trip
 
 *2027-01-10. Status: current. It replaces the rules for pushed rows and for crowds in [ballots](ballots.md).*

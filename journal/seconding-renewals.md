@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "one that made no read is turned back if its cart has expired there."
+---
+
 # A renewal that made no read waits for a second owner
 
 *2027-01-09. Status: current, from level 13.*

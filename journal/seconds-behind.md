@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "a node counts from when it last had all that a source had, since the log has no times."
+---
+
 # Seconds behind
 
 *2027-01-10. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "large writes wait for room in each stream, where they used to be resent until they were refused."
+---
+
 # A send window for large writes
 
 *2027-01-04. Status: current.*

@@ -1,6 +1,11 @@
+---
+topic: Clients and operators
+summary: "`max` and `plain` counted on a line of the shopper's that might have gone. They now decide only what yields to it."
+---
+
 # A merge sends every line
 
-*2027-01-09. Status: current, from level 13. Below that, [the old rules](bug-move-leaves-a-line-in-neither-cart.md) still run, since release 0.3.0 cannot read a standby.*
+*2027-01-09. Status: current, from level 13. Below that, [the old rules](bugs/move-leaves-a-line-in-neither-cart.md) still run, since release 0.3.0 cannot read a standby.*
 
 **Decision.** `max` and `plain` never leave a line unsent. `max` sends every unit with a ticket that can take only one of the shopper's own, and `plain` sends a *standby*, which shows only while she has no value.
 So the result is right whether or not her line turns out to have been removed.
@@ -8,7 +13,7 @@ So the result is right whether or not her line turns out to have been removed.
 ## The problem
 
 Both terms left out what a read showed the shopper to have. If that had been removed out of sight, the line was in neither cart. The fixes had the merge ask every owner, leave the line with the guest in doubt, and read again near her deadline.
-A removal that only fallbacks had still lost the line. And with one owner down, the next login brought back what she had bought: [24 carts of 24](bug-login-leaves-lines-with-the-guest.md).
+A removal that only fallbacks had still lost the line. And with one owner down, the next login brought back what she had bought: [24 carts of 24](bugs/login-leaves-lines-with-the-guest.md).
 Tickets had been tried and undone, because corrections took units back and left their tickets. [Corrections have gone](taking-nothing-back.md).
 
 ## Options

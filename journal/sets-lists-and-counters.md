@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "they are ordinary fields, and an amount adds up because each of its digits is added as units."
+---
+
 # Sets, sorted sets, lists and counters are ordinary fields
 
 *2027-01-08. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Reads and writes
+summary: "transactions, scripts and reads of large carts."
+---
+
 # No command waits to be first on its connection
 
 *2027-01-10. Status: current.*

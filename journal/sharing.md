@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "whoever has least goes first, so a thousand connections count as one."
+---
+
 # Sharing a node by credential
 
 *2027-01-04. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "forgetting old tombstones can lose or revive a write, so rows keep them."
+---
+
 # Why a row never forgets its old actors
 
 *2027-01-04. Status: current.*

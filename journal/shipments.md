@@ -1,3 +1,8 @@
+---
+topic: Speed and scale
+summary: "a ninth of the messages, whether writes are full or short. It splits where a replica tells them apart."
+---
+
 # A turn's writes are saved as one shipment
 
 *2027-01-10. Status: current, from level 13.*

@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "an empty disk is filled with sorted tables, past the log and the write buffer."
+---
+
 # An empty disk is filled with tables
 
 *2027-01-10. Status: current.*

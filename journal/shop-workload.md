@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "hash commands cannot say `degraded`, so their answers are judged once the nodes' counters are in."
+---
+
 # The benchmark sends what a shop sends, and judges each answer a moment later
 
 *2027-01-08. Status: current.*

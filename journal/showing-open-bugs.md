@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "a test for each, and the two that no run shows."
+---
+
 # Showing the open bugs of load and delay
 
 *2027-01-09. Status: current.*

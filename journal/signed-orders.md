@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "no count of witnesses tells two thieves from two survivors, so the admission key signs each leave and removal."
+---
+
 # The admission key signs every leave and removal
 
 *2027-01-08. Status: current.*
@@ -10,7 +15,7 @@ order from anybody, and no other dismissal, apart from those that its cluster fo
 A node took a removal on the word of half of its seeds, or of two peers. Two removed machines that were cut off with one member made all six other members exit. One could do the same through an empty disk, if it was
 the only seed in reach. No count of witnesses can tell two thieves from two survivors.
 
-The defence against one thief did harm of its own. Members took no order from a replaced process, so an order that only it had [stopped the member that it named](bug-stranded-order-stops-a-member.md), which stayed listed.
+The defence against one thief did harm of its own. Members took no order from a replaced process, so an order that only it had [stopped the member that it named](bugs/stranded-order-stops-a-member.md), which stayed listed.
 And a minority followed an order only if it was given twice.
 
 ## Options
@@ -52,8 +57,8 @@ The node lists itself as removed at once, so it serves no old copy. It exits whe
   refused them. They stayed ready, and confirmed 233 writes in 30 s, all lost. Seeds now count as they did before, so a thief at a seed's address can stop a node of such a cluster that has not heard of his removal. He could anyway, with a made-up successor.
 - **That removing a name again signs its record.** One that had left kept its unsigned leave, so peers dropped the record, removal and all. Such a name now becomes removed.
 - **That a node which refuses a bare request is safe from the stock program.** A thief can put a key of his own into his cluster file, give the orders, and put the real file back. The tests on real processes do that.
-- **That this had nothing to do with repair.** In the simulator, a join and a leave during an outage [moved far more](bug-repair-moves-too-much.md) than the two did apart: 8.6 (8.0–9.3) times as much over ten seeds, with orders still going through hearings.
-  With orders taken at once it is 1.24 (1.18–1.29). The excess was [one stuck joiner's](bug-repair-moves-too-much.md#cause), and may only be hidden. With hearings, it was also 1.32 if the leave came 5 s after the join.
+- **That this had nothing to do with repair.** In the simulator, a join and a leave during an outage [moved far more](bugs/repair-moves-too-much.md) than the two did apart: 8.6 (8.0–9.3) times as much over ten seeds, with orders still going through hearings.
+  With orders taken at once it is 1.24 (1.18–1.29). The excess was [one stuck joiner's](bugs/repair-moves-too-much.md#cause), and may only be hidden. With hearings, it was also 1.32 if the leave came 5 s after the join.
 
 ## What is left
 

@@ -1,3 +1,8 @@
+---
+topic: Membership, catching up and repair
+summary: "a pause costs a round trip whoever is down, and any disk can take its name from a silent holder."
+---
+
 # A silent peer shows nothing
 
 *2027-01-04. Status: current. It replaces the rules for long pauses and for taking names in [incarnations](incarnations.md). The envelopes, the

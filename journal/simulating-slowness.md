@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "links, disks and processors got rates and queues, after a million clean runs had missed three real bugs."
+---
+
 # Simulating slow links, disks and processors
 
 *2027-01-04. Status: current. It extends [the simulator](simulation.md).*

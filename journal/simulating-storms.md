@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "600 nodes under load on machines that share a finite link, scaled down to fit one core."
+---
+
 # Simulating storms at 600 nodes
 
 *2027-01-04. Status: current. It extends [the simulator](simulation.md).*

@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "the production protocol runs from a seed under two checkers, and planted bugs prove that the checks can fail."
+---
+
 # Simulating the real node
 
 *2027-01-04. Status: current. [A later entry](simulating-slowness.md) adds slow links, disks and processors.*

@@ -1,3 +1,8 @@
+---
+topic: The disk
+summary: "rows stay decoded, and reach their batch with no allocation. Fetching slots ahead gained nothing."
+---
+
 # One slot for each key in use
 
 *2027-01-10. Status: current.*

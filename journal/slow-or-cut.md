@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "it takes one round trip, and why no store can do much better."
+---
+
 # Telling a slow link from a cut
 
 *2027-01-08. Status: the proof holds, and the four calls are replaced by [presumed round trips](presumed-round-trips.md). It follows [finding held writes](finding-held-writes.md#slow-links).*

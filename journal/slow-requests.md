@@ -1,3 +1,8 @@
+---
+topic: Reads and writes
+summary: "sending datagrams twice on lossy links took read p99 from 64 to 37 ms, but a paused node's clients still miss the target."
+---
+
 # Keeping reads fast through packet loss and pauses
 
 *2027-01-04. Status: current. The figures are from before version 0.1.*

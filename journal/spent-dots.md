@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "contexts leave out what has ended on every owner's disk."
+---
+
 # A context leaves out what has ended on every owner
 
 *2027-01-08. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "each line says when it was made and which cart it joined, so expiry needs one row and the time."
+---
+
 # Lines carry their own times
 
 *2027-01-08. Status: current. [A later entry](missed-deadlines.md) mends most of the lost adds that this one lists.*
@@ -8,7 +13,7 @@ the line was made before it passed. So what has expired depends on one row and t
 ## The problem
 
 An add had no time, so four mechanisms stood in for one. Each kept a fact about a dot apart from that dot, and each could be lost, or arrive, without it. Nine tests were expected to fail:
-[a dropped deadline came back](bug-old-context-revives-a-deadline.md) and took new lines, and [lines outlived their carts](bug-line-outlives-its-cart.md).
+[a dropped deadline came back](bugs/old-context-revives-a-deadline.md) and took new lines, and [lines outlived their carts](bugs/line-outlives-its-cart.md).
 One deadline anywhere made every removal with a context read first. And `EXPIRE` needed a read for its clocks, so a shop's `HINCRBY` and `EXPIRE` were an edit, and held a turn at a hot cart.
 
 ## The rules

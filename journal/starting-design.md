@@ -1,4 +1,10 @@
+---
+topic: Carts and causality
+---
+
 # The contract, and the starting design
+
+*2027-01-04. Status: historical.*
 
 This page is what [the journal](README.md) argues with. Sections 1 to 3 are the **contract**: the job, the
 targets and the promises that Cartwheel is built to meet. Section 4 summarises the **starting design**, which was

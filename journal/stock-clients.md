@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "pinging before giving out the cluster's map cut failover to about a second."
+---
+
 # Working with stock Redis Cluster clients
 
 *2027-01-04. Status: current, but [a second port](cluster-port.md) now has redirects.*

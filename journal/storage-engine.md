@@ -1,3 +1,8 @@
+---
+topic: The disk
+summary: "RocksDB behind our own log takes under half the CPU of plain RocksDB, and a third of fjall's, to rewrite a row."
+---
+
 # Choosing the storage engine
 
 *2027-01-04. Status: current, except that the write buffer is [now a hash table](cost-of-an-operation.md).*

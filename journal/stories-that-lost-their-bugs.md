@@ -1,4 +1,11 @@
+---
+topic: Testing
+summary: "holders, pulls and the roll call had come to pass them."
+---
+
 # Stories that no longer caught their planted bugs
+
+*2027-01-08. Status: current.*
 
 After reads, writes and repair were rebuilt, `scripts/planted-bugs` missed nine bugs in the files from `background.toml` to `leases.toml`.
 None was deleted, and no assertion was changed.
@@ -28,5 +35,5 @@ None was enough. The trace showed different digests in the two acknowledgements.
 
 - **A stale read under a lease, with no bug planted.** `a_holder_that_is_put_back_across_a_change_of_timekeeper_shows_the_write_that_it_confirmed` failed with
   `CARTWHEEL_SEED_SHIFT=24`, one shift of 41. The holder is put back by 26 ms and asks its timekeeper two questions at once. The answer to the first echoes
-  the number of the second, so they seem to have arrived out of order. The holder finds nothing wrong in that echo, and answers from its past. That is [fixed](bug-lessee-put-back-reads-stale.md).
+  the number of the second, so they seem to have arrived out of order. The holder finds nothing wrong in that echo, and answers from its past. That is [fixed](bugs/lessee-put-back-reads-stale.md).
 - The requests that a replica parks in `serve/replica/` are limited by count and bytes, and no longer by `LONGEST_QUEUE`.

@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "probes and sweeps filled the links, so a node's probes share a ration and a large cluster is seldom swept."
+---
+
 # Storms on the new data path
 
 *2027-01-08. Status: current. It uses [the simulated storms](simulating-storms.md). [Followers](followers.md) have since cured the cut.*

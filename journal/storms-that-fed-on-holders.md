@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "a hot key's writes stay with its owners, and a founding's reads ask only those."
+---
+
 # Two storms fed on holders
 
 *2027-01-08. Status: current. It follows [followers](followers.md#what-is-left).*

@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "a peer's cursor proves a revert, even across restarts."
+---
+
 # An edit that a revert has stranded is set aside, and saved again on proof
 
 *2027-01-10. Status: current.*

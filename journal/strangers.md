@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "they have their own limits, and the oldest is closed first."
+---
+
 # Unauthenticated connections can push out only each other
 
 *2027-01-04. Status: current. It replaces part of [the first limits on clients](client-bounds.md), and [sharing by
@@ -45,5 +50,5 @@ Two processes flooded both ports with silent connections, long headers and half-
 
 ## What was left
 
-A flood [from the client's own address](bug-flood-pushes-out-a-client.md) that opens 2,048 connections during a distant client's handshake still pushes that client out, though clients
+A flood [from the client's own address](bugs/flood-pushes-out-a-client.md) that opens 2,048 connections during a distant client's handshake still pushes that client out, though clients
 that are already connected are not affected. A node that has no tokens configured treats nobody as a stranger.

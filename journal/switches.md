@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "why each that belongs to no larger design is off by default."
+---
+
 # Small switches are off unless they are safe for everyone
 
 *2027-01-08. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "corrections guessed which came first, and a wrong guess lost a line. A merge now takes the tokens of the writes that it is to follow."
+---
+
 # A merge takes nothing back
 
 *2027-01-09. Status: current. It replaces [corrections](correcting-merges.md), which release 0.3.0 (`4bbe52b0`) was the last to have.*

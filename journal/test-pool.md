@@ -1,3 +1,8 @@
+---
+topic: Testing
+summary: "every test is a job, longest first, and those with real clocks have cores of their own."
+---
+
 # Every test is a job in one pool, and tests with real clocks have cores of their own
 
 *2027-01-08. Status: current.*

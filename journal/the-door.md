@@ -1,3 +1,8 @@
+---
+topic: Reads and writes
+summary: "a slab for requests, replies that are rendered once, and carts that need no timeline."
+---
+
 # The door renders a cart once, and hands requests over through a slab
 
 *2027-01-10. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Reads and writes
+summary: "the door took a cut for an overload."
+---
+
 # A side that is cut off prepares its requests while it waits
 
 *2027-01-10. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "what clients wait for, with their time in the socket."
+---
+
 # Commands are timed at the door
 
 *2027-01-10. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "a mistake in the file never keeps a revoked token working."
+---
+
 # A mistake in the tokens file never keeps a revoked token working
 
 *2027-01-04. Status: current.*
@@ -39,4 +44,4 @@ node, and `CartwheelNodeDown` fires instead. `/health/ready` needs no token and 
 `cartwheel status` through any other node names the affected one. The health check still returns 200, because the node
 still serves its peers, and the same file is usually on every node.
 
-A file whose disk hangs [counts as unreadable](bug-tokens-file-hangs.md).
+A file whose disk hangs [counts as unreadable](bugs/tokens-file-hangs.md).

@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "how a deadline outlives the lines that it saw, in a split."
+---
+
 # Every removal leaves a trace, so a deadline holds through a split
 
 *2027-01-10. Status: current.*

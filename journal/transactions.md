@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "`MULTI` works on one key, after refusing it let discarded writes through."
+---
+
 # `MULTI` is a transaction on one key
 
 *2027-01-04. Status: current. It replaces the rule for `MULTI` in [running a Redis pipeline](redis-pipelines.md).*

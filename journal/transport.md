@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "datagrams beat TCP for requests, with read p99 of 38 ms against 70 under packet loss."
+---
+
 # Datagrams for requests, streams for bulk
 
 *2027-01-04. Status: partly replaced. The choice of datagrams stands. [The link](link.md) replaced the keys, the dialling and the healing.*

@@ -1,3 +1,8 @@
+---
+topic: The network
+summary: "the home checks and holds, and the commands still run at the entry."
+---
+
 # Edits take turns by a claim on their read
 
 *2027-01-08. Status: current, but keys are [no longer crowded](keeping-turns.md).*

@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "replicas that meet two attempts at one write make them count once."
+---
+
 # Applying a retried write once, by merging its attempts afterwards
 
 *2027-01-04. Status: current for twins and aliases. [Receipts](receipts.md) have replaced the delivery of records. It replaces [agreeing on the dots first](idempotency.md). Aliases [now pair dot with
@@ -91,7 +96,7 @@ right, so the cursor now carries the twins of the versions already shown (`causa
 
 ## New owners vote before they have the records
 
-*Added 2027-01-05, and [since fixed](bug-retry-counts-twice.md): they now wait.* On 24 real nodes, a retried add showed for 0.4 s after its first attempt had been removed, in reads that were not
+*Added 2027-01-05, and [since fixed](bugs/retry-counts-twice.md): they now wait.* On 24 real nodes, a retried add showed for 0.4 s after its first attempt had been removed, in reads that were not
 degraded. Three mirrors had joined, which gives some partitions entirely new owners. We infer that these had fetched the rows and were voting, while
 the previous owners were still delivering the records, so that the retry found no record and took new dots. The story
 `a_retry_that_reaches_new_owners_before_the_records_do_is_removed_when_they_come` repeats this. It shows that the attempts
@@ -126,7 +131,7 @@ either, since an attempt may wait in a paused node for an hour. So we left it.
   units would revive them for a shopper who is removing them. Using one issuer for all of a key's keyed writes would
   work. But two data centers of three would then pay a second round trip on every such write, and it would still fail in
   a split.
-- Rows and records travel separately ([no longer](bug-retry-counts-twice.md)). After a split, a read can bring one twin's dots to a replica before its record
+- Rows and records travel separately ([no longer](bugs/retry-counts-twice.md)). After a split, a read can bring one twin's dots to a replica before its record
   arrives, and both copies show until it does. Records are delivered before any other background work, and a node that
   still has some to deliver is not `settled`. That excludes records whose coordinator has not yet said whether they are
   safe, since under load there are always some. If the coordinator has died, that wait is at most three seconds.

@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "a degraded read leaves out a copy that may hide a retry, and its context has the receipts of removed writes."
+---
+
 # A degraded read leaves out the copies that it cannot compare
 
 *2027-01-08. Status: current.*

@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "a decrement is exact until it is older than 32 others, and no removal undoes it."
+---
+
 # Tickets carry their views
 
 *2027-01-08. Status: current.*
@@ -7,7 +12,7 @@ Accounts and excuses are no longer written, and are read only in rows of disk fo
 
 ## The problem
 
-[What a lowering saw](bug-concurrent-decrements.md) was kept in an account, under a dot of its own. So a removal could end an account without its tickets, or without the account that replaced it. Each
+[What a lowering saw](bugs/concurrent-decrements.md) was kept in an account, under a dot of its own. So a removal could end an account without its tickets, or without the account that replaced it. Each
 such bug got a rule, and nine tests were still expected to fail. We played 480 hostile histories of 20 to 180 turns, with cuts and writes of any age, on real rows, against the model that forgets nothing
 (`lowering_model.rs`). 116 ended with a wrong quantity, nearly all too high, and by up to 55.
 
@@ -54,7 +59,7 @@ Of 4,683 with a gap, 11 did, and 45 ended above both, by up to 18. Format 4 had 
 ## What is left
 
 A line with over 53 views may count a lowering in full, if that is older than 32 others and a concurrent write has taken the units that it saw. The line then shows too few, but never fewer than a plain counter would.
-[No bounded line can be exact there](bug-concurrent-decrements.md#what-is-left). Before, such a removal undid lowerings instead, after ten rises.
+[No bounded line can be exact there](bugs/concurrent-decrements.md#what-is-left). Before, such a removal undid lowerings instead, after ten rises.
 
 The three wrong histories are such cases, and with no joins all 480 are exact. Two end in a removal and a `set` that had missed 85 and 68 lowerings. In the third, the 32 others were made on both sides of a cut,
 and the error came with the join itself, on a side that lacked the other's latest writes. The proof shows that some limit is needed. That it is 32 is our choice.

@@ -1,3 +1,8 @@
+---
+topic: Carts and causality
+summary: "in a split or a rejoin, `EXPIRE` waits in no line."
+---
+
 # A read vouches for a renewal, which then waits in no line
 
 *2027-01-10. Status: current, from level 13.*

@@ -1,3 +1,7 @@
+---
+topic: The network
+---
+
 # A join or a leave waits for absent owners
 
 *2027-01-08. Status: current.*

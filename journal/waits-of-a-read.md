@@ -1,3 +1,8 @@
+---
+topic: Speed and scale
+summary: "shorter turns, sooner repeats and short time slices, at the price of idle CPU."
+---
+
 # A read waits less for turns, repeats and the processor
 
 *2027-01-10. Status: current. It takes back the turn of 2 ms that [the cost of an operation](cost-of-an-operation.md) chose.*

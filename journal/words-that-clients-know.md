@@ -1,3 +1,8 @@
+---
+topic: Clients and operators
+summary: "stock clients act on them unasked."
+---
+
 # Errors, statuses and commands keep the meanings that clients give them
 
 *2027-01-08. Status: current.*

@@ -1,4 +1,10 @@
+---
+topic: Testing
+---
+
 # The journal's words
+
+*2027-01-08. Status: current.*
 
 [Concepts](../docs/concepts.md) introduces the main ideas in order. This page has the words of the code and the journal, as of 2027-01-08. [The manual's glossary](../docs/glossary.md) has a user's.
 [The map to the Dynamo paper](../docs/dynamo.md) relates them to the paper's, and [a few words](#words-with-two-meanings) still have two meanings.

@@ -293,7 +293,7 @@ Whatever was a finding still is, though a few are now put down to a retry. Later
 
 | Avoidable findings, by [known issue](../../README.md#known-issues) | As before | With fewer excuses |
 |---|--:|--:|
-| **New:** a read that says `degraded` lacks a write that is in reach. All but 20 were in `slow`, where [it gives up on slow owners](../bug-read-gives-up-on-slow-owners.md) | 0 | 915 |
+| **New:** a read that says `degraded` lacks a write that is in reach. All but 20 were in `slow`, where [it gives up on slow owners](../bugs/read-gives-up-on-slow-owners.md) | 0 | 915 |
 | A retry can count twice, or bring a removed item back | 124 | 837 |
 | A read can miss a degraded write | 238 | 243 |
 | A request can be seen in part. One such read also showed too much on a shared line | 48 | 48 |
@@ -318,7 +318,7 @@ Whatever was a finding still is, though a few are now put down to a retry. Later
 | `story-merges` | 310125 | 300 logins | 3 | a merge brought back a removed line (2); a merge gave a wrong quantity (1) |
 | `story-order` | 310126 | 8,577 sequences | 36 | a connection lost its own order (36) |
 
-**The loss in seed 310115 is new:** [an `EXPIRE` that answered 0 gave a deadline all the same](../bug-expire-answers-zero.md), and a later line expired with it.
+**The loss in seed 310115 is new:** [an `EXPIRE` that answered 0 gave a deadline all the same](../bugs/expire-answers-zero.md), and a later line expired with it.
 In seed 310116 a `SET` with a lifetime made its read on a node that was cut off from every copy of the value before it. That value stayed, and showed again once the new one had expired. No store can avoid that, and `features` does not excuse it.
 The three stories fail for known issues. Two more runs of the `features` of `fc66c4a`, with seeds 310151 and 310152, found nothing wrong in 37,036 requests.
 
@@ -405,10 +405,10 @@ All fifteen modes, by what the histories show:
 
 | Cause | How many | Where |
 |---|--:|---|
-| [A link that has just become slow is taken for a cut](../bug-slow-link-taken-for-a-cut.md) | 631 | `slow`, all in the 11 s in which the links carried 0.1 Mbit/s. 606 were degraded reads and 10 were `strict`. One `DEL` and one `HSET` left a cart wrong for good |
-| [A request can be seen in part](../bug-request-seen-in-part.md) | 40 | `all,hot`, on three carts, each just after edits that built on degraded reads. None lasted. These break D20 |
-| **New:** [`HINCRBY` answers nil with healthy owners in reach](../bug-nil-with-owners-in-reach.md) | 8 | 7 in `leases` and 1 in `crashes` |
-| **New:** [a degraded write is answered before its mark has arrived](../bug-answered-before-its-mark.md) | 6 | 5 in `leases` and 1 in `links` |
+| [A link that has just become slow is taken for a cut](../bugs/slow-link-taken-for-a-cut.md) | 631 | `slow`, all in the 11 s in which the links carried 0.1 Mbit/s. 606 were degraded reads and 10 were `strict`. One `DEL` and one `HSET` left a cart wrong for good |
+| [A request can be seen in part](../bugs/request-seen-in-part.md) | 40 | `all,hot`, on three carts, each just after edits that built on degraded reads. None lasted. These break D20 |
+| **New:** [`HINCRBY` answers nil with healthy owners in reach](../bugs/nil-with-owners-in-reach.md) | 8 | 7 in `leases` and 1 in `crashes` |
+| **New:** [a degraded write is answered before its mark has arrived](../bugs/answered-before-its-mark.md) | 6 | 5 in `leases` and 1 in `links` |
 | Not traced: a degraded read counted a retry twice | 1 | `links,long`, through a node behind a one-way cut, under a second after the retry |
 
 | Run | Seed | Checked | Wrong | What was wrong |
@@ -440,18 +440,18 @@ All fifteen modes, by what the histories show:
 
 - In seed 320115 a `SET` was saved in a data center that was cut off. The other side's later `SET`s and `GETDEL` could not see it, and it showed after the heal. No store can avoid that.
 - Seed 320116 has no verdict because the recorder failed. Two of its threads started nodes at once, and `lib/lifetimes.py` passes their clocks through the one environment of the process.
-- The twenty histories that `replies` printed fall in or just before cuts, and are of [an add to text in a cut](../bug-add-to-text-in-a-cut.md). The node need not be on the small side, if two of the key's owners are.
-- Of the ten that `halves` printed, six are the known issue. **Four are new:** [a degraded read shows half of a request](../bug-degraded-read-shows-half.md), after an edit that followed a quorum read.
+- The twenty histories that `replies` printed fall in or just before cuts, and are of [an add to text in a cut](../bugs/add-to-text-in-a-cut.md). The node need not be on the small side, if two of the key's owners are.
+- Of the ten that `halves` printed, six are the known issue. **Four are new:** [a degraded read shows half of a request](../bugs/degraded-read-shows-half.md), after an edit that followed a quorum read.
 
 Two more runs of the `features` of `fc66c4a`, with seeds 320201 and 320202, found nothing wrong in 32,446 requests. Fifteen scripts that had reproduced bugs of `fc66c4a` on real nodes were run once each, and all passed.
 
 **A test of storms at 300 nodes failed.** It kills twenty nodes and cuts off a data center under load, and it ran beside all of the above. No answer was wrong, and the audit found 100,000 carts right.
 But 905,000 requests went unanswered, and the hot cart's load got no answer at all, even before the first fault.
 It was run once more, with the sixteen cores to itself, and failed in the same way: no wrong answer, and 867,000 requests unanswered. The cores were full, and traffic between nodes grew from 170 MB/s to 1,400 MB/s a minute after the heal.
-**`9648f46` then passed it on the same cores**, at 43 MB/s before the faults and 51 MB/s after them. So [this is new](../bug-collapse-at-300-nodes.md).
+**`9648f46` then passed it on the same cores**, at 43 MB/s before the faults and 51 MB/s after them. So [this is new](../bugs/collapse-at-300-nodes.md).
 
 **One more new bug came from two earlier runs on unfinished builds**, `links` with seed 9102 and `overload` with 9104. In each, one read that was not degraded
-[counted a retry twice after another of its lines was edited](../bug-one-dot-stands-for-a-record.md). The runs above did not meet it, but the simulator shows it on this commit. It has been fixed since.
+[counted a retry twice after another of its lines was edited](../bugs/one-dot-stands-for-a-record.md). The runs above did not meet it, but the simulator shows it on this commit. It has been fixed since.
 
 ## `99779d2`, before the third round of fixes
 
@@ -482,12 +482,12 @@ The fall from 686 is no gain: the code is nearly the same, and this seed of `slo
 
 | Cause, by the histories | How many | Where |
 |---|--:|---|
-| [A request can be seen in part](../bug-request-seen-in-part.md) | 23 | 16 in `all` and 7 in `links`. The one cart that was traced had an edit that built on a degraded read |
-| [A degraded write is answered before its mark has arrived](../bug-answered-before-its-mark.md), going by the times | 3 | 2 in `all` and 1 in `links`, all within 0.1 s of the write's answer |
-| **New:** [a `DEL` leaves what an owner that is catching up holds](../bug-removal-passes-over-an-owner.md) | 2 | `moves`: two lines of one request, which stayed for good |
+| [A request can be seen in part](../bugs/request-seen-in-part.md) | 23 | 16 in `all` and 7 in `links`. The one cart that was traced had an edit that built on a degraded read |
+| [A degraded write is answered before its mark has arrived](../bugs/answered-before-its-mark.md), going by the times | 3 | 2 in `all` and 1 in `links`, all within 0.1 s of the write's answer |
+| **New:** [a `DEL` leaves what an owner that is catching up holds](../bugs/removal-passes-over-an-owner.md) | 2 | `moves`: two lines of one request, which stayed for good |
 | A full cart refused a retry whose first attempt was out of reach | 2 | `undead`. [No store can avoid that](../../docs/impossible.md), but the recorder counts it, and it breaks D8 |
-| [One dot stands for a whole record](../bug-one-dot-stands-for-a-record.md) | 1 | `links`, in a `strict` read |
-| **New:** [a degraded read counts a retry twice just after a heal](../bug-settled-twin-travels-alone.md) | 1 | `links` |
+| [One dot stands for a whole record](../bugs/one-dot-stands-for-a-record.md) | 1 | `links`, in a `strict` read |
+| **New:** [a degraded read counts a retry twice just after a heal](../bugs/settled-twin-travels-alone.md) | 1 | `links` |
 | Not traced, and perhaps the same | 1 | `leases`: a degraded read, in a fault, 0.5 s after the last of four attempts |
 
 | Run | Seed | Checked | Wrong | What was wrong |
@@ -527,11 +527,11 @@ Three stories were then added. These are all their runs.
 | `story-reverts` | `fc66c4a` | 330301 | 348 and 219 | 4 | A node answered from the past in a cut, with its clocks put back. So the story can fail, but it has not been seen to find a lost write |
 | `story-rotation` | `99779d2` | 330201 | 4,194 carts, and 54 uses of an old context | 0 | It has not been seen to fail |
 | `story-checkouts` | `99779d2` | 330203 | 724 checkouts | No verdict | This draft of the story was wrong. It took every lowering to come off the oldest units, which nothing promises, and so failed all 724 |
-| `story-checkouts` | `99779d2` | 330204 | 1,051 checkouts | **332** | A checkout after 12 or 24 later lowerings left too little, and none after 7 or fewer did. That is [a known issue](../bug-concurrent-decrements.md) |
+| `story-checkouts` | `99779d2` | 330204 | 1,051 checkouts | **332** | A checkout after 12 or 24 later lowerings left too little, and none after 7 or fewer did. That is [a known issue](../bugs/concurrent-decrements.md) |
 
 ## `f99f1d0`, a short check of two fixes
 
-These runs followed the fixes to [`DEL`](../bug-removal-passes-over-an-owner.md) and to [`HINCRBY`'s nil](../bug-nil-with-owners-in-reach.md), on six cores at a load average of 79 to 298.
+These runs followed the fixes to [`DEL`](../bugs/removal-passes-over-an-owner.md) and to [`HINCRBY`'s nil](../bugs/nil-with-owners-in-reach.md), on six cores at a load average of 79 to 298.
 The first three repeat the seeds that had shown those bugs. Neither showed again, which proves little, since a seed does not fix the timing.
 
 | Run | Seed | Checked | Avoidable or wrong | What was wrong |
@@ -573,18 +573,18 @@ No forgery was missed, though no history of `undead` or `sabotage-fsync` was fit
 | `sabotage-fsync` | 340144 | 11 | 14,379 | 15,595 | D1 D2 D12 D16 D17 D18 D19 D20 D21 D24 D29 D30 | B1 B2 B3 B5 B6 B7 B13 B14 B18 B21 | 3,015 |
 | `sabotage-quorums` | 340145 | 29 | 27,972 | 29,694 | D12 D16 D17 D18 D19 D20 D24 D30 | B3 B4 B5 B6 B7 B13 B21 | 986 |
 
-Of the four new bugs, [the stale `strict` read](../bug-read-keeps-ousted-votes.md) has since been fixed. The others are among [the open bugs](../../docs/known-issues.md).
+Of the four new bugs, [the stale `strict` read](../bugs/read-keeps-ousted-votes.md) has since been fixed. The others are among [the open bugs](../../docs/known-issues.md).
 
 | Cause, by the histories | How many | Where |
 |---|--:|---|
-| [A link that has just become slow is taken for a cut](../bug-slow-link-taken-for-a-cut.md) | 14 | `all,hot`: reads missed two degraded writes while the links carried 0.1 Mbit/s |
-| A degraded read counts a retry twice, perhaps [as is known](../bug-settled-twin-travels-alone.md) | 7 | 3 in `links` and 4 in `links,long`, in or just after flapping links. Not traced |
+| [A link that has just become slow is taken for a cut](../bugs/slow-link-taken-for-a-cut.md) | 14 | `all,hot`: reads missed two degraded writes while the links carried 0.1 Mbit/s |
+| A degraded read counts a retry twice, perhaps [as is known](../bugs/settled-twin-travels-alone.md) | 7 | 3 in `links` and 4 in `links,long`, in or just after flapping links. Not traced |
 | A full cart refused a retry whose first attempt was out of reach | 4 | `all,hot`: two writes, first sent to members that were being removed. [No store can avoid that](../../docs/impossible.md), but it breaks D8 |
 | **New:** a write is late after its coordinator's clock has jumped ahead | 4 | 3 in `crashes` and 1 in `disks`. These break D6 |
 | **New:** a read that spans a heal counts the votes of replaced owners | 2 | `undead`: a `strict` read, which breaks D12, and an `HGETALL` |
 | **New:** reads miss a write that a node held while it took its name | 2 | `undead`: a read, and a `DEL` that so left a line for good |
 | **New:** a read that is not degraded counts a retry twice as a replaced node hands over | 1 | `undead` |
-| [A process that takes a name at a new address holds writes](../bug-writes-refused-with-w-in-reach.md) | 1 | `undead`, for 2.4 s. It breaks D6 |
+| [A process that takes a name at a new address holds writes](../bugs/writes-refused-with-w-in-reach.md) | 1 | `undead`, for 2.4 s. It breaks D6 |
 | Not traced: a read was degraded while nothing was wrong | 1 | `crashes`, 2.3 s after three clocks were put right |
 
 No request was seen in part, where `99779d2` had 23.
@@ -620,12 +620,12 @@ No request was seen in part, where `99779d2` had 23.
 | `story-checkouts` | 340140 | 1,172 checkouts with an old context | 0 |  |
 
 - In seed 340116 a `SET … KEEPTTL` was saved in a data center that was cut off. The other side's later `SET`s and `DEL`s could not see it, and it showed after the heal. No store can avoid that.
-- `replies` still finds [an add to text in a cut](../bug-add-to-text-in-a-cut.md). `checkouts`, which had 332 findings, has none.
-- All that `halves` found is [an edit that shows before its request](../bug-edit-shows-before-its-cause.md), and none lasted. Since `9a5b386` the story gives those a name of their own.
+- `replies` still finds [an add to text in a cut](../bugs/add-to-text-in-a-cut.md). `checkouts`, which had 332 findings, has none.
+- All that `halves` found is [an edit that shows before its request](../bugs/edit-shows-before-its-cause.md), and none lasted. Since `9a5b386` the story gives those a name of their own.
   It is as strict as before: the same reads are wrong, and each such cart still fails the run. The name goes by the items alone, so it is no proof of the cause.
 
 Seed 320107 of `slow`, which had 631 findings at `15b8eee`, was run once more beside the above. **It failed with 84**, among 22,921 writes and 25,675 reads, and lost no saved write.
-75 were degraded reads and 2 were `strict`. They are of [the same known issue](../bug-slow-link-taken-for-a-cut.md), in the 11 s in which the links carried 0.1 Mbit/s. No cart was left wrong for good.
+75 were degraded reads and 2 were `strict`. They are of [the same known issue](../bugs/slow-link-taken-for-a-cut.md), in the 11 s in which the links carried 0.1 Mbit/s. No cart was left wrong for good.
 
 ## `a316d8b`, before the fourth round of fixes
 
@@ -655,10 +655,10 @@ among 296,000 writes and 334,000 reads, **two stories, and one run of `features`
 
 | Cause, by the histories | How many | Where |
 |---|--:|---|
-| [An edit shows before the request that it built on](../bug-edit-shows-before-its-cause.md) | 23 | `undead`: one cart. The edit's context was a degraded read of the side that was cut off |
-| **New:** [`HINCRBY` answers with the previous owners' quantity](../bug-previous-owners-give-a-quantity.md) | 1 | `moves`, just after three mirrors joined |
-| [A process that takes a name at a new address holds writes](../bug-writes-refused-with-w-in-reach.md) | 1 | `undead`, for 2.5 s. It breaks D6 |
-| [A write is refused on a link that has just become very slow](../bug-writes-refused-with-w-in-reach.md), going by the times | 1 | `all,hot`: a write with `w=3`, at 0.1 Mbit/s. It breaks D5 |
+| [An edit shows before the request that it built on](../bugs/edit-shows-before-its-cause.md) | 23 | `undead`: one cart. The edit's context was a degraded read of the side that was cut off |
+| **New:** [`HINCRBY` answers with the previous owners' quantity](../bugs/previous-owners-give-a-quantity.md) | 1 | `moves`, just after three mirrors joined |
+| [A process that takes a name at a new address holds writes](../bugs/writes-refused-with-w-in-reach.md) | 1 | `undead`, for 2.5 s. It breaks D6 |
+| [A write is refused on a link that has just become very slow](../bugs/writes-refused-with-w-in-reach.md), going by the times | 1 | `all,hot`: a write with `w=3`, at 0.1 Mbit/s. It breaks D5 |
 | A full cart refused a retry whose first attempt was out of reach | 1 | `all`. [No store can avoid that](../../docs/impossible.md), but it breaks D8 |
 
 | Run | Seed | Checked | Wrong | What was wrong |
@@ -691,7 +691,7 @@ among 296,000 writes and 334,000 reads, **two stories, and one run of `features`
 | `story-rotation` | 410138 | 54 uses of an old context, 3,989 carts written during a rotation | 0 |  |
 | `story-checkouts` | 410139 | 1,037 checkouts with an old context | 0 |  |
 
-The loss in seed 410115 was **new:** [a lifetime that was counted late took later adds](../bug-late-lifetime-takes-later-adds.md). `replies` and `halves` found the same known issues as at `6f02adf`.
+The loss in seed 410115 was **new:** [a lifetime that was counted late took later adds](../bugs/late-lifetime-takes-later-adds.md). `replies` and `halves` found the same known issues as at `6f02adf`.
 
 These runs were of the same commit. The first repeats the seed that had shown most at `6f02adf`. The others used the recorder as it was first written.
 
@@ -701,22 +701,22 @@ These runs were of the same commit. The first repeats the seed that had shown mo
 | `churn` | 410153 | 37,156 writes, 39,092 reads | **1** | `HINCRBY` answered with the previous owners' quantity |
 | `links` | 410154 | 27,343 writes, 30,403 reads | **6** | Reads said `degraded` 2.1 to 3.2 s after a heal, at which three clocks were put right. No answer was wrong. One at `6f02adf` was alike. The cause is not known, and the simulator did not show it |
 | `features` | 410150 | 13,841 requests, 74 logins, 16 scans | 0 | |
-| `features` | 410151 | 14,326 requests, 101 logins, 3 scans | **1** | A read showed a deadline outside the bounds of its `SET`, which had taken a second beside a paused node. [The lifetime had got no time](../bug-third-clock-is-late.md), and one cause of that has since been fixed |
+| `features` | 410151 | 14,326 requests, 101 logins, 3 scans | **1** | A read showed a deadline outside the bounds of its `SET`, which had taken a second beside a paused node. [The lifetime had got no time](../bugs/third-clock-is-late.md), and one cause of that has since been fixed |
 | `features` | 410152 | 18,371 requests, 120 logins, 16 scans | 0 | |
 
 | The 32 of seed 340101 | How many | |
 |---|--:|---|
-| [An edit shows before the request that it built on](../bug-edit-shows-before-its-cause.md) | 19 | One cart. No read was degraded, which was thought to be needed: the edit had the updated context of a degraded write |
-| [A retry counts twice just after a replaced node is back](../bug-retry-twice-beside-a-replaced-node.md) | 5 | Four writes. One read was `strict`, and one was degraded and spanned the heal. The rest came 0.7 s after it |
+| [An edit shows before the request that it built on](../bugs/edit-shows-before-its-cause.md) | 19 | One cart. No read was degraded, which was thought to be needed: the edit had the updated context of a degraded write |
+| [A retry counts twice just after a replaced node is back](../bugs/retry-twice-beside-a-replaced-node.md) | 5 | Four writes. One read was `strict`, and one was degraded and spanned the heal. The rest came 0.7 s after it |
 | A full cart refused a retry whose first attempt was out of reach | 6 | Three were of one write, 0.4 to 0.5 s after the heal |
-| [A process that takes a name at a new address holds writes](../bug-writes-refused-with-w-in-reach.md) | 2 | For 2.3 and 2.4 s |
+| [A process that takes a name at a new address holds writes](../bugs/writes-refused-with-w-in-reach.md) | 2 | For 2.3 and 2.4 s |
 
 Seven stories were then added, for seven rows of the list that had no check, and for a revert with the witness. These are all their runs, and those that repeat a seed after its fix.
-"Fixed" is `a316d8b` with the fixes to late lifetimes, to `HINCRBY` and to [hung disks](../bug-reads-wait-for-a-hung-disk.md).
+"Fixed" is `a316d8b` with the fixes to late lifetimes, to `HINCRBY` and to [hung disks](../bugs/reads-wait-for-a-hung-disk.md).
 
 | Run | Commit | Seed | Checked | Wrong | What was wrong |
 |---|---|--:|---|--:|---|
-| `story-witnesses` | `a316d8b` | 410207 | 120 keys | **15** | One of two puts was lost 9 times, and one of two adds of one item 6 times. That is [a known issue](../bug-revert-loses-a-write.md) |
+| `story-witnesses` | `a316d8b` | 410207 | 120 keys | **15** | One of two puts was lost 9 times, and one of two adds of one item 6 times. That is [a known issue](../bugs/revert-loses-a-write.md) |
 | `story-hung-reads` | `a316d8b` | 410201 | 960 carts | **44** | **New:** no answer in 10 s |
 | `story-hung-reads` | Fixed | 410201 | 960 carts, twice | **9, 13** | The same. The second run looked up the owners: each read had waited for another node's disk, which is still open |
 | `story-mending` | `a316d8b` | 410202 | 479 reads | 0 | |
@@ -762,10 +762,10 @@ Each sabotage broke the promise that it attacks, and every forgery was caught. T
 
 | Cause, by the histories | How many | At `a316d8b` | Where |
 |---|--:|--:|---|
-| [`HINCRBY` answers nil while all owners are new](../bug-previous-owners-give-a-quantity.md) | 10 | 1, a wrong number | `all`, within 2 s of an order for three mirrors to leave |
-| [A degraded read counts a retry twice](../bug-settled-twin-travels-alone.md#seen-again-at-f8152a8) | 5 | 0 | `unreadable`, `all,hot` and `links,long`, in or just after cuts. **Four do not fit the known cause**, and none is traced |
-| **Newly listed:** [reads are degraded after an owner's clock has jumped](../bug-degraded-after-a-clock-jump.md) | 3 | 0 | `crashes`. No answer was wrong. Two earlier runs had shown it |
-| [A process that takes a name at a new address holds writes](../bug-writes-refused-with-w-in-reach.md) | 1 | 1 | `undead`, for 2.4 s. It breaks D6 |
+| [`HINCRBY` answers nil while all owners are new](../bugs/previous-owners-give-a-quantity.md) | 10 | 1, a wrong number | `all`, within 2 s of an order for three mirrors to leave |
+| [A degraded read counts a retry twice](../bugs/settled-twin-travels-alone.md#seen-again-at-f8152a8) | 5 | 0 | `unreadable`, `all,hot` and `links,long`, in or just after cuts. **Four do not fit the known cause**, and none is traced |
+| **Newly listed:** [reads are degraded after an owner's clock has jumped](../bugs/degraded-after-a-clock-jump.md) | 3 | 0 | `crashes`. No answer was wrong. Two earlier runs had shown it |
+| [A process that takes a name at a new address holds writes](../bugs/writes-refused-with-w-in-reach.md) | 1 | 1 | `undead`, for 2.4 s. It breaks D6 |
 | An edit shows before its request, a refusal on a slow link, and one by a full cart | 0 | 25 | All three are still possible |
 
 | Run | Seed | Checked | Wrong | What was wrong |
@@ -805,11 +805,11 @@ Each sabotage broke the promise that it attacks, and every forgery was caught. T
 | `story-machines` | 420145 | 900 adds saved in one data center | 0 |  |
 | `story-doors` | 420146 | 30 requests from a web page, 3 files that are open to others | 0 |  |
 
-- `witnesses` lost one of two adds of one item on all 30 such keys, and nothing on the other 90. [No bounded row can always avoid that](../bug-revert-loses-a-write.md#why-no-fix-is-complete).
+- `witnesses` lost one of two adds of one item on all 30 such keys, and nothing on the other 90. [No bounded row can always avoid that](../bugs/revert-loses-a-write.md#why-no-fix-is-complete).
   It had lost only 6 at `a316d8b`, so each build was then given the other's seed. `a316d8b` with 420140 lost 30 adds and 30 puts. `f8152a8` with 410207 lost 30 adds and no put.
-- `refusals` breaks D7: 16 refusals took 3.0 s. **That had been thought fixed.** [One cause is now known](../bug-late-refusal.md#what-is-left), and has a test.
-- `replies`, `halves` and `hung-reads` found their known issues: [an add to text in a cut](../bug-add-to-text-in-a-cut.md), [an edit that shows before its request](../bug-edit-shows-before-its-cause.md),
-  and [reads that wait for a hung disk](../bug-reads-wait-for-a-hung-disk.md). Those go by the stories' names for them, and by the first few histories.
+- `refusals` breaks D7: 16 refusals took 3.0 s. **That had been thought fixed.** [One cause is now known](../bugs/late-refusal.md#what-is-left), and has a test.
+- `replies`, `halves` and `hung-reads` found their known issues: [an add to text in a cut](../bugs/add-to-text-in-a-cut.md), [an edit that shows before its request](../bugs/edit-shows-before-its-cause.md),
+  and [reads that wait for a hung disk](../bugs/reads-wait-for-a-hung-disk.md). Those go by the stories' names for them, and by the first few histories.
 
 These fourteen then ran side by side, on the same commit, with the recorder as it was first written. The load average was 64 to 226.
 
@@ -818,7 +818,7 @@ These fourteen then ran side by side, on the same commit, with the recorder as i
 | `links` | 420211 | 32,268 writes, 34,527 reads | 0 | |
 | `retries` | 420212 | 28,978 writes, 29,695 reads | 0 | |
 | `disks` | 420213 | 30,777 writes, 31,685 reads | 0 | |
-| `slow` | 420214 | 28,925 writes, 31,516 reads | **1** | A read that was not degraded missed a degraded write, 0.08 s after the links had stopped carrying 0.1 Mbit/s. That is [a known issue](../bug-slow-link-taken-for-a-cut.md), going by the times |
+| `slow` | 420214 | 28,925 writes, 31,516 reads | **1** | A read that was not degraded missed a degraded write, 0.08 s after the links had stopped carrying 0.1 Mbit/s. That is [a known issue](../bugs/slow-link-taken-for-a-cut.md), going by the times |
 | `features` | 420201 | 18,789 requests, 191 logins, 15 scans | 0 | |
 | `features` | 420202 | 15,752 requests, 64 logins, 19 scans | 0 | |
 | `features` | 420203 | 17,532 requests, 176 logins, 16 scans | 0 | |
@@ -831,7 +831,7 @@ These fourteen then ran side by side, on the same commit, with the recorder as i
 | `features` | 420210 | 19,235 requests, 188 logins, 30 scans | 0 | |
 
 **The test of storms at 300 nodes failed again.** It ran once, on sixteen cores of a machine that did nothing else. No answer was wrong, and packets peaked at 1.7 times steady, where the limit is 2.
-But a minute after the heal the bytes were 3.6 times steady, where the limit is 1.25. `a316d8b` was then run in the same way, and failed with 5.6. [The journal](../bug-collapse-at-300-nodes.md#with-all-four-fixes) has the figures.
+But a minute after the heal the bytes were 3.6 times steady, where the limit is 1.25. `a316d8b` was then run in the same way, and failed with 5.6. [The journal](../bugs/collapse-at-300-nodes.md#with-all-four-fixes) has the figures.
 
 ## `7c4a4ab`
 
@@ -861,7 +861,7 @@ But a minute after the heal the bytes were 3.6 times steady, where the limit is 
 
 - 83 in `links,long` came from writes through a node whose UDP was dropped, which it saved over TCP. The checker took such a link for no link, and so that node for their only holder. With that mended, the same record has 20 findings, and every forgery is still caught.
 - Those 20, and the one in `leases`, are `HINCRBY`s that were answered with nil after 1.6 s, in a cut and beside slow owners.
-- In `unreadable`, [a degraded read counted a retry twice](../bug-settled-twin-travels-alone.md) as a cut ended.
+- In `unreadable`, [a degraded read counted a retry twice](../bugs/settled-twin-travels-alone.md) as a cut ended.
 
 The five `features` runs, 510114 to 510118, made 69,471 requests with none wrong. Of the 29 stories, 510119 to 510147, 25 found nothing, and these found their known issues:
 
@@ -931,7 +931,7 @@ The recorder as it was first written found nothing avoidable in `links` 510161 (
 - **34 in `links,long` are new.** Random pairs were cut for 66 s. One owner reached only a fallback, and saved writes with it. Another node reached that fallback and a second owner, and missed those writes for up to 9.4 s.
   31 are in reads that said `degraded`, and three are lines that one `DEL` left for good. The known issue is narrower: here a holder is an owner, though it reaches no other.
 - **Four more there are not traced.** Three reads that were not degraded, one of them `strict`, missed a write that had been answered about 0.1 s before. Its coordinator reached one owner, and the reader all three.
-  So that known issue does not fit. [A bug that was thought fixed](../bug-answered-before-its-mark.md) showed in the same way.
+  So that known issue does not fit. [A bug that was thought fixed](../bugs/answered-before-its-mark.md) showed in the same way.
 - Five `HINCRBY`s were answered with nil after 1.6 s: three in `all,hot`, with one owner starved and another down, and one each in `leases` and `links,long`, in cuts of random pairs. [The commands' page](../../docs/redis.md) allows that, but **no known issue lists it**.
 - The one in `retries` got nil as three mirrors joined and left, which is [a known issue](../../docs/known-issues.md#hincrby-can-answer-nil-with-owners-in-reach), going by the times.
 - In `undead`, a write took 2.36 s through a process that was taking a name at a new address. That is [a known issue](../../docs/known-issues.md#refusals-and-delays).
@@ -949,8 +949,8 @@ The five `features` runs, 520114 to 520118, made 82,324 requests with none wrong
 - In `sequences`, a line outlived its cart's deadline twice. Each came from a keyed add on the small side of a split, made after the deadline was set and followed by a keyed removal of another line.
   One may be the listed removal of a context's last line. **The other is not traced**: its removal's context showed the deadline and all three lines.
 
-The misses and the nils have since been listed among the known issues, with tests. One fix came after this check: [a deadline in `fc66c4a`'s format](../bug-old-context-revives-a-deadline.md#independent-attack) no longer dates an emptying in the future.
-No run here has such a deadline. And [a change to the timing of resends](../bug-queued-replies-delay-a-resend.md), which this commit had, has been undone.
+The misses and the nils have since been listed among the known issues, with tests. One fix came after this check: [a deadline in `fc66c4a`'s format](../bugs/old-context-revives-a-deadline.md#independent-attack) no longer dates an emptying in the future.
+No run here has such a deadline. And [a change to the timing of resends](../bugs/queued-replies-delay-a-resend.md), which this commit had, has been undone.
 
 ## `08cd7b60`
 
@@ -1074,7 +1074,7 @@ The load average was 103 to 182. **Failed: 5 avoidable findings** among 112,000 
 **The new bug.** A first deadline that is given while an owner is away [is never sure](../missed-deadlines.md#the-rules), so it drops once the lines that it saw are gone. The rule does not ask whether the cart was ever empty, or whether the deadline has passed.
 On three nodes with one killed, we sent `HINCRBY k pen 1`, and 4 s later `EXPIRE k 100`, `HINCRBY k cup 1` and `HDEL k pen`. `TTL` then answered -1, where `2250c305` answers 99.
 When the pen was removed after the deadline, with an older context, the expired cup came back in 8 carts of 8, and in none at `2250c305`. A read in between prevented that.
-We first suspected the racing retries in that history, but they made no difference. The same rule cured a lost add, so it was [fixed only later](../bug-deadline-lost-with-a-node-down.md).
+We first suspected the racing retries in that history, but they made no difference. The same rule cured a lost add, so it was [fixed only later](../bugs/deadline-lost-with-a-node-down.md).
 
 ## `bec82156`
 
@@ -1088,7 +1088,7 @@ The load average was 29 to 69. **Failed: 59 avoidable findings** among 159,000 w
 | `all,hot` | 952011 | 13 writes were late, as two cuts began |
 
 We traced one read of each of the three carts. It showed no value of the request, which had been saved beyond the split. An edit that built on it had crossed over and removed a line, and the recorder took that for a part of the request.
-That is [an edit before its cause](../bug-edit-shows-before-its-cause.md). Here and below, the late writes and the nils resemble known issues, but were not traced.
+That is [an edit before its cause](../bugs/edit-shows-before-its-cause.md). Here and below, the late writes and the nils resemble known issues, but were not traced.
 
 ## `ec254605`
 
@@ -1143,9 +1143,9 @@ This has the last change to the product. A model that wrote none of it ran its o
 | Faults during moves, four | 24,791 saved writes | No loss |
 | An upgrade from `f7b26e7c`, back and forward, with TLS and tokens | 9,929 checks | None |
 | The data of earlier builds | 10,852 checks | None |
-| The scripts of the bugs that 0.2.0 had, without their controls | 99 cases | [One still fails](../bug-merge-retry-takes-a-later-line.md). Another failed in its set-up, and passed when repeated |
+| The scripts of the bugs that 0.2.0 had, without their controls | 99 cases | [One still fails](../bugs/merge-retry-takes-a-later-line.md). Another failed in its set-up, and passed when repeated |
 
-It found [one new bug](../bug-retries-drop-the-next-deadline.md). One lead was not traced: in a join, an add that took 0.42 s was told the value of a concurrent `HSET`. That did not recur in 16,000 histories.
+It found [one new bug](../bugs/retries-drop-the-next-deadline.md). One lead was not traced: in a join, an add that took 0.42 s was told the value of a concurrent `HSET`. That did not recur in 16,000 histories.
 
 ## `96efcd49`
 
@@ -1158,6 +1158,6 @@ One small fix to `datacenter add` came after this. A model that wrote none of th
 | Random faults on other shapes of cluster, eight | 37,882 saved writes | None |
 | An upgrade from `f7b26e7c`, back and forward | 20,406 requests, 8,440 saved writes | None |
 | The data of earlier builds | 10,852 checks | None |
-| Clients that close | 3,775 cases | [A new loss](../bug-closed-expire-takes-a-later-add.md) |
+| Clients that close | 3,775 cases | [A new loss](../bugs/closed-expire-takes-a-later-add.md) |
 
 Not traced: one negative `HINCRBY` that was refused with W nodes in reach, one backup that failed during faults, and 32 refused writes as data centers changed in an outage.

@@ -9,10 +9,10 @@ For ten minutes each data center had one join or leave after another, with up to
 
 | Build | Nodes | Joins | Leaves | Restarts | Commands | Refused | Wrong | Nil quantities | Slowest |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| Development, before [the fix for nil](../bug-previous-owners-give-a-quantity.md) | 9 | 38 | 41 | 66 | 188,936 | 0 | 0 | 41 | 1.04 s |
+| Development, before [the fix for nil](../bugs/previous-owners-give-a-quantity.md) | 9 | 38 | 41 | 66 | 188,936 | 0 | 0 | 41 | 1.04 s |
 | Development, after it | 9 | 40 | 41 | 63 | 188,634 | 0 | 0 | 0 | 1.52 s |
 | Release, `1c5bbd4f` | 9 | 43 | 43 | 64 | 190,082 | 0 | 0 | 0 | 1.00 s |
-| Release, `1c5bbd4f` | 30 | 70 | 71 | 97 | 96,476 | [1](../bug-routine-changes-refuse-reads.md) | 0 | 0 | 1.74 s |
+| Release, `1c5bbd4f` | 30 | 70 | 71 | 97 | 96,476 | [1](../bugs/routine-changes-refuse-reads.md) | 0 | 0 | 1.74 s |
 | Development, after the fix for that | 30 | 60 | 58 | 96 | Not counted | 0 | 0 | 0 | Under 2 s |
 
 The last run was stopped after nine minutes, because the machine was needed.

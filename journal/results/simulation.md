@@ -35,9 +35,9 @@ At `a316d8b`, 6 of 29,000 fresh seeds failed. Each family's seeds were taken fro
 
 | Seed | Failure | Cause |
 |---|---|---|
-| 41008352 | **Reads missed a saved write** | [Two joiners took it while they knew only each other](../bug-held-write-is-missed.md). Fixed |
-| 41009241, 41009301, 4500041000076 | Requests had no answer | [Only streams got through](../bug-requests-wait-on-a-full-link.md). Fixed, but the last now fails for its sweep |
-| 4000041003606 | A write took 2.1 s | [Its coordinator's clock stepped twice in a cut](../bug-writes-refused-with-w-in-reach.md). Open |
+| 41008352 | **Reads missed a saved write** | [Two joiners took it while they knew only each other](../bugs/held-write-is-missed.md). Fixed |
+| 41009241, 41009301, 4500041000076 | Requests had no answer | [Only streams got through](../bugs/requests-wait-on-a-full-link.md). Fixed, but the last now fails for its sweep |
+| 4000041003606 | A write took 2.1 s | [Its coordinator's clock stepped twice in a cut](../bugs/writes-refused-with-w-in-reach.md). Open |
 | 2000041003792 | A needless refusal of a full cart | [A mistake of the check](../bugs.md#mistakes-in-the-simulator-and-its-checks) |
 
 With those fixes, at `0618477`, 1 of 11,000 failed: 6,000 ordinary seeds and 1,000 of each other family, from 43,000,000 past its first. In 43005673 a write took 2.7 s, just after a link had recovered from a delay of 4 s.
@@ -45,7 +45,7 @@ Its path's MTU was small, so its stores went by stream, and they seem to have wa
 
 At `97ecbde`, all of 523 fresh seeds with over 100 nodes passed, from 1,000,000,001,000.
 
-Two older seeds in which member lists never agreed were traced to [an order that was given to an ousted process](../bug-order-to-a-replaced-process.md), which is fixed. With that fix on top of `97ecbde`, 4,000 ordinary seeds from 47,000,000 passed, and two of them used it.
+Two older seeds in which member lists never agreed were traced to [an order that was given to an ousted process](../bugs/order-to-a-replaced-process.md), which is fixed. With that fix on top of `97ecbde`, 4,000 ordinary seeds from 47,000,000 passed, and two of them used it.
 
 ### Earlier searches
 
@@ -191,7 +191,7 @@ These ran just before `3539079`, apart from the last two rows, which ran at it. 
 | Seeds | Failures |
 |---|---|
 | 30,000 from 0 | One write took 3.0 s (17913). It was not traced |
-| 6,000 from 3,000,000,000,000 | One [lost add](../bug-renewals-were-lost.md#attempts-that-failed), since fixed, and one mistake of the ledger's |
+| 6,000 from 3,000,000,000,000 | One [lost add](../bugs/renewals-were-lost.md#attempts-that-failed), since fixed, and one mistake of the ledger's |
 | 6,000 from 4,000,000,000,000 | One lost add and one line that came back, both since fixed. One write took 2.01 s. Three lost writes and two refusals, all five in runs with a cut and [a memory snapshot](../../docs/impossible.md#machines-that-are-put-back-to-memory-snapshots-together-can-lose-a-write) that took the clock back; these were not traced further |
 | 5,000 from 3,000,000,010,000 | None |
 | 5,000 from 4,000,000,010,000 | One run lost writes, which were made at the moment of such a snapshot (4000000011532) |

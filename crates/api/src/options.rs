@@ -24,7 +24,7 @@ pub struct Options {
 
     // Gains Redis reads in an outage. Without it they all fail in a data center that is cut off, and 106 of 300 failed
     // with one of nine nodes down and another restarted. Off because a Redis reply cannot say that it is stale. Turn it
-    // on if every client would rather show an old cart than none. See journal/bug-redis-reads-were-stale-in-silence.md.
+    // on if every client would rather show an old cart than none. See journal/bugs/redis-reads-were-stale-in-silence.md.
     /// Let Redis's own reads, such as HGETALL, answer from whatever is in reach when they cannot be sure to be up to date.
     /// Otherwise they wait, and then fail with CLUSTERDOWN_READ, unless their connection has sent CART.STALE ON
     #[arg(long)]

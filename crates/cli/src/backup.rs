@@ -220,7 +220,7 @@ pub struct Restore {
     #[arg(long, conflicts_with = "name")]
     same_cluster: bool,
     // Gains whatever can still be read of a damaged copy; how much was not measured. Off because the restored cluster
-    // may then lack saved writes. Turn it on when there is no sound backup. See journal/bug-restore-checks-nothing.md.
+    // may then lack saved writes. Turn it on when there is no sound backup. See journal/bugs/restore-checks-nothing.md.
     /// Restore a copy that is damaged, or that its backup did not count, all the same. The node keeps what it can read of it
     #[arg(long)]
     salvage: bool,

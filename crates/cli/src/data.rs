@@ -26,7 +26,7 @@ struct Quorums {
     #[arg(short, global = true)]
     w: Option<usize>,
     // Gains an error in place of a degraded answer (not measured). Off so that a cart can be looked at in an outage.
-    // Turn it on before acting on the answer. See journal/bug-reads-miss-degraded-writes.md.
+    // Turn it on before acting on the answer. See journal/bugs/reads-miss-degraded-writes.md.
     /// Fail rather than read a degraded answer
     #[arg(long, global = true)]
     strict: bool,

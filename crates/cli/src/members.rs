@@ -111,7 +111,7 @@ pub struct Dismiss {
     yes: bool,
     // Gains a command that returns at once (not measured). Off because success then means only that the order was
     // taken. Turn it on in a script that goes on to `status --wait`. See
-    // journal/bug-revoked-machine-through-a-joiner.md.
+    // journal/bugs/revoked-machine-through-a-joiner.md.
     /// Do not wait for the partitions to move
     #[arg(long)]
     no_wait: bool,

@@ -124,7 +124,7 @@ pub enum Reads {
     // differed in other fixes too, and later ones have made leases dearer (journal/results/cost-of-the-fixes.md). Off
     // because a read can then be stale without saying so. Turn it on if reads must meet 50 ms, each data center has two
     // machines or more, and no two are suspended or put back together. See journal/leases.md and
-    // journal/bug-suspended-machine-reads-stale.md.
+    // journal/bugs/suspended-machine-reads-stale.md.
     /// It holds leases from other owners, and answers alone while they last. Writes wait for every holder.
     /// A data center's only machine holds none. A holder that is suspended together with its timekeeper may read stale data.
     Local,

@@ -246,7 +246,7 @@ fn make(change: Change, show: &mut Show, carts: usize) -> Result<()> {
 }
 
 /// A kill loses the rows that are on their way or wait for the disk. In a small run those may be the whole move, so that the
-/// bytes could not tell a node that resumes its move from one that begins again. See journal/bug-churn-test-kills-too-soon.md.
+/// bytes could not tell a node that resumes its move from one that begins again. See journal/bugs/churn-test-kills-too-soon.md.
 fn wait_until_saved(show: &mut Show, name: &str, rows: usize) -> Result<()> {
     let label = format!("node=\"{name}\"");
     show.wait_for(|_, sample| {

@@ -144,7 +144,7 @@ fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
     }
 }
 
-/// Some builds never settle under this seed: see `journal/bug-upkeep-keeps-a-link-full.md`.
+/// Some builds never settle under this seed: see `journal/bugs/upkeep-keeps-a-link-full.md`.
 const FULL_LINK_SEED: u64 = FIRST_LARGE_SEED + 6;
 
 #[test]
@@ -287,7 +287,7 @@ mod known_issues {
         }
     }
 
-    /// A change to the protocol may give the seed another run, and cure nothing. See `journal/bug-fresh-renewal-seeds.md`.
+    /// A change to the protocol may give the seed another run, and cure nothing. See `journal/bugs/fresh-renewal-seeds.md`.
     #[test]
     #[should_panic = "OutlivedDeadline on"]
     fn a_read_that_hears_no_other_clock_shows_no_expired_cart() {

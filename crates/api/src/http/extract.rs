@@ -68,7 +68,7 @@ pub struct Query {
     pub w: Option<usize>,
     // Gains an error in place of an answer that may lack saved writes; how many more reads then fail was not measured.
     // Off because reads then fail in a data center that is cut off. Turn it on where a wrong cart costs more than none,
-    // as at checkout. See journal/bug-reads-miss-degraded-writes.md.
+    // as at checkout. See journal/bugs/reads-miss-degraded-writes.md.
     pub strict: Option<bool>,
     pub after: Vec<String>,
     page: Option<PageCursor>,

@@ -34,7 +34,7 @@ struct ListQuery {
     /// Answer 503 rather than give a degraded page.
     strict: Option<bool>,
     // Gains the keys that writes with `w=1` have left on one owner. Off because it waits for the farthest owner, and may list keys
-    // that are gone. An export turns it on while several owners are new. See journal/bug-export-omits-carts.md.
+    // that are gone. An export turns it on while several owners are new. See journal/bugs/export-omits-carts.md.
     /// List every key that any owner in reach has, even if another has deleted it.
     every_owner: Option<bool>,
 }

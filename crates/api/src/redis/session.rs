@@ -38,7 +38,7 @@ pub struct Session<'a> {
     protocol: Protocol,
     proof: Option<Proof>,
     // What `--redis-stale-reads` gains, for one connection, and off for the same reason. Turn it on for connections
-    // that only display carts. See journal/bug-redis-reads-were-stale-in-silence.md.
+    // that only display carts. See journal/bugs/redis-reads-were-stale-in-silence.md.
     /// From `CART.STALE ON` until `CART.STALE OFF`.
     takes_stale_reads: bool,
     /// Its last `SELECT` was refused. Some clients ignore that, and would take database 0's keys for another's.

@@ -170,16 +170,10 @@ fn every_link_in_the_documents_leads_to_a_file_and_heading() -> Result<()> {
 }
 
 #[test]
-fn the_journals_index_lists_every_entry() -> Result<()> {
-    let journal = repository().join("journal");
-    let index = fs::read_to_string(journal.join("README.md"))?;
-    for entry in fs::read_dir(journal)? {
-        let name = entry?.file_name().display().to_string();
-        ensure!(
-            name == "README.md" || index.contains(&format!("]({name})")),
-            "the index lacks {name}"
-        );
-    }
+fn the_journals_indexes_list_every_entry() -> Result<()> {
+    Command::new(repository().join("scripts/journal-index"))
+        .arg("--check")
+        .text()?;
     Ok(())
 }
 

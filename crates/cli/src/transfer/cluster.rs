@@ -46,8 +46,8 @@ pub struct ClusterOptions {
     parallel: u16,
     // Gains a transfer with two or more members away, which otherwise fails; any gain in time was not measured. Off
     // because saved writes may then be missing from an export, or revive a cart after an import. Turn it on when an
-    // incomplete copy now is better than none. See journal/bug-export-omits-carts.md and
-    // journal/bug-import-revives-carts.md.
+    // incomplete copy now is better than none. See journal/bugs/export-omits-carts.md and
+    // journal/bugs/import-revives-carts.md.
     /// Go on however many members are away. Writes that only they have are missed, and may appear later
     #[arg(long)]
     pub allow_unsettled: bool,

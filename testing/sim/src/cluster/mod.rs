@@ -117,7 +117,7 @@ pub struct Shape {
     /// If set, nodes share machines, and their messages share packets.
     pub uplink: Option<Uplink>,
     /// Whether a node can send to a caller of which it has no record, as a real link can. It is off because some stories rely on that
-    /// silence. Turn it on where gossip is slow to tell of a join. See `journal/bug-reads-miss-a-joiner.md`.
+    /// silence. Turn it on where gossip is slow to tell of a join. See `journal/bugs/reads-miss-a-joiner.md`.
     pub answers_unlisted: bool,
     /// Whether the ledger is shown every change to a disk, which takes time in proportion to the number of keys.
     pub watches_disks: bool,
