@@ -62,6 +62,18 @@ The seed with [a link that stays full](slow-or-cut.md#a-link-that-stays-full) to
 
 All 27 tests that have a group to themselves then passed once on two cores.
 
+## With 3,800 tests
+
+A run took 1,092 s, and its record showed that the order was the trouble, not the work:
+
+| Waste | Cure |
+|---|---|
+| Three new long tests were not in the list of times, so they started last. All other live tests had ended by 525 s, and the last took until 694. A storm of 175 s ended 106 s after everything else | The list was made again from that run |
+| That one live test kept batch work off all twenty cores | A group goes back to batch work once it is empty and no live test waits |
+| With a warm build, the longest storm waited 147 s for a place that shorter jobs held | The longest jobs wait only for each other |
+
+None was timed by itself. `scripts/test quick` is every simulated test that is too short for the list of times, and a few live ones. A list by hand would go stale.
+
 ## Left undone
 
 The founding storm first spends some 95 s on a second cluster, to learn what steady traffic is. That could run beside it. But a storm's

@@ -21,6 +21,7 @@ PARTS = {
     "searches": "the simulator's random and exhaustive searches",
     "simulated": "all other tests that have no real clock",
     "live": "tests with real processes, sockets or disks",
+    "quick": "the short simulated tests, and a few live ones: what to run while you work",
 }
 SETTINGS = tomllib.loads((Path(__file__).parents[2] / ".config/tests.toml").read_text())
 # For the tests with random inputs, so that a commit gets the same verdict each time.
@@ -90,7 +91,7 @@ class Plan:
 
         build = tool("build", f"{compile_tests} --workspace {FEW_LINE_TABLES}", Kind.PREPARATION)
         build.then = lambda output: self.tests(output, self.parts - {"storms", "searches"})
-        builds = [build] if self.parts & {"simulated", "live"} else []
+        builds = [build] if self.parts & {"simulated", "live", "quick"} else []
         yield from builds
         if "live" in self.parts and not self.match:
             for client in SETTINGS["clients"]:
@@ -123,8 +124,12 @@ class Plan:
             target = built["target"]["name"] if built["target"]["kind"] != ["lib"] else "lib"
             for test in sorted(list_tests(program) - list_tests(program, "--ignored")):
                 name = f"{directory.name}/{target}/{test}"
-                if part_of(name) in parts and self.match in name:
+                if parts & self.parts_with(name) and self.match in name:
                     yield self.test(name, [program, "--exact", test], directory)
+
+    def parts_with(self, test: str) -> set[str]:
+        is_quick = test not in self.times and (part_of(test) == "simulated" or is_listed(test, "quick"))
+        return {part_of(test), "quick"} if is_quick else {part_of(test)}
 
     def test(self, name: str, command: list[str], directory: Path) -> Job:
         job = Job(name, command, Kind.BATCH, self.times.get(name, 0), directory=directory, count=count_tests)

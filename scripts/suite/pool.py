@@ -21,7 +21,7 @@ class Kind(enum.Enum):
     PREPARATION = enum.auto()
     """Live tests wait for it anyway, so it may use their cores."""
     BATCH = enum.auto()
-    """Its result is the same however slowly it runs. It has the cores of live tests only while there are none."""
+    """Its result is the same however slowly it runs. It has the cores of live tests only while none wants them."""
     FILLER = enum.auto()
     """Batch work with a thread for each core. It gets only the time that no other job wants."""
     LIVE = enum.auto()
@@ -142,7 +142,6 @@ class Process:
 class Pool:
     def __init__(self, cores: Cores, groups: list[Cores], logs: Path) -> None:
         self.cores, self.groups, self.logs = cores, groups, logs
-        self.batch_cores = cores.difference(*groups) or cores
         self.waiting: list[Job] = []
         self.running: list[Process] = []
         self.succeeded: dict[Job, bool] = {}
@@ -163,8 +162,9 @@ class Pool:
     def start_what_fits(self) -> list[Outcome]:
         """Gives the outcomes of the jobs that can never start."""
         unrun = []
-        unfinished = self.waiting + [process.job for process in self.running]
-        batch_cores = self.batch_cores if any(job.kind.is_live for job in unfinished) else self.cores
+        in_use = [process.cores for process in self.running if process.job.kind.is_live]
+        reserved = self.groups if any(job.kind.is_live for job in self.waiting) else in_use
+        batch_cores = self.cores.difference(*reserved) or self.cores
         for process in self.running:
             if process.job.kind in (Kind.BATCH, Kind.FILLER):
                 process.move_to(batch_cores)
@@ -176,7 +176,7 @@ class Pool:
                 continue
             if failed := [earlier.name for earlier in job.after if not self.succeeded[earlier]]:
                 unrun.append(Outcome(job, 0, 1, f"It was not run, because {failed[0]} failed.\n"))
-            elif cores := self.place(job.kind, batch_cores):
+            elif cores := self.place(job, batch_cores):
                 self.running.append(Process(job, cores, self.logs / f"{job.name.replace('::', '/')}.log"))
             else:
                 full.add(job.kind)
@@ -184,17 +184,18 @@ class Pool:
             self.waiting.remove(job)
         return unrun
 
-    def place(self, kind: Kind, batch_cores: Cores) -> Cores | None:
-        choices = self.groups if kind.is_live else [self.cores if kind is Kind.PREPARATION else batch_cores]
-        best = max(choices, key=lambda cores: self.room(kind, cores))
-        return best if self.room(kind, best) > 0 else None
+    def place(self, job: Job, batch_cores: Cores) -> Cores | None:
+        choices = self.groups if job.kind.is_live else [self.cores if job.kind is Kind.PREPARATION else batch_cores]
+        best = max(choices, key=lambda cores: self.room(job, cores))
+        return best if self.room(job, best) > 0 else None
 
-    def room(self, kind: Kind, cores: Cores) -> int:
-        """How many more jobs of this kind these cores can take."""
-        there = [process.job.kind for process in self.running if process.cores & cores]
-        if any(other.is_live != kind.is_live or Kind.ALONE in (kind, other) for other in there):
+    def room(self, job: Job, cores: Cores) -> int:
+        """How many more jobs like this one these cores can take. The very longest do not wait for the place of a shorter one."""
+        there = [process.job for process in self.running if process.cores & cores]
+        if any(other.kind.is_live != job.kind.is_live or Kind.ALONE in (job.kind, other.kind) for other in there):
             return 0
-        return len(cores) - there.count(kind)
+        is_urgent = job.kind is Kind.BATCH and job.niceness == 0
+        return len(cores) - sum(other.kind is job.kind and (other.niceness == 0 or not is_urgent) for other in there)
 
     def wait(self) -> list[Outcome]:
         assert self.running, f"{self.waiting[0].name} waits for a job that is not in the plan"

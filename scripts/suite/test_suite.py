@@ -6,7 +6,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from .plan import count_doc_tests, count_tests, part_of, reasons
+from .plan import Plan, count_doc_tests, count_tests, part_of, reasons
 from .pool import Job, Kind, Pool, live_groups
 
 CORES = frozenset(os.sched_getaffinity(0))
@@ -74,6 +74,18 @@ class Placement(unittest.TestCase):
         for count in (2, 8, 32):
             jobs = [shell(f"{kind.name}-{number}", "sleep 0.01", kind) for kind, number in itertools.product(Kind, range(25))]
             self.assertEqual(run(*jobs, pool=Watched, cores=frozenset(sorted(CORES)[:count])), {job.name: (0, 0) for job in jobs})
+
+    def test_the_quick_part_has_no_long_test_and_no_storm(self) -> None:
+        plan = Plan({"quick"}, "", {"causal/lib/long": 10})
+        tests = ["causal/lib/short", "causal/lib/long", "sim/storms/new", "api/lib/short", "cartwheel/promises/short"]
+        self.assertEqual([it for it in tests if "quick" in plan.parts_with(it)], ["causal/lib/short", "api/lib/short"])
+
+    def test_a_longest_job_starts_although_shorter_ones_have_every_place(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            short = shell("short", "until [ -e begun ]; do sleep 0.01; done", niceness=19, directory=Path(folder), limit=1200)
+            longest = shell("longest", "touch begun", directory=Path(folder))
+            build = shell("build", "true", Kind.PREPARATION, then=lambda _: [longest])
+            self.assertEqual(set(run(build, short, cores=frozenset([max(CORES)])).values()), {(0, 0)})
 
     def test_a_job_stays_on_the_cores_that_it_was_given(self):
         job = shell("pinned", f"grep -x 'Cpus_allowed_list:.{max(CORES)}' /proc/self/status")
