@@ -50,6 +50,7 @@ But it came from a build without LTO, and Cargo hashes that setting into every s
 That a machine whose cores are reserved is quiet. Beside compilers on its other cores, the host took a third of each core, in pauses of up to 60 ms. No p99 from such a run means anything.
 
 On such a host `over_one_slow_link_the_stale_reads_of_r_1_are_caught` also failed once. Its writes took 0.6 s at the median, so they had crossed the slow link's 60 ms before they were answered, and no read was stale. With its cores to itself it finds about 90.
+It now asks for none only if the median write took over 60 ms in every data center, where it is usually 20 to 30. `across_a_cut_link_the_stale_reads_of_r_1_are_caught` asks at any speed, and finds about 200. Cutting the west off altogether did not serve, since the checker then excuses its reads.
 
 ## The main job
 

@@ -16,4 +16,4 @@ topic: Hangs, crashes and refusals
 
 **Tests,** expected to fail. `a_node_that_holds_a_hint_for_a_full_owner_leaves`, `a_data_center_is_added_while_one_node_is_down`. Each also shows that the change ends once the owner is mended.
 
-**Perhaps the same.** At `d5c72183`, `members_that_go_between_two_copies_are_members_of_the_restored_cluster` once waited two minutes for `east-2` to leave, while its successor could not send to `west-1`. The host was taking 40% of each core. It passed in 42 other runs, 32 of them beside busy loops. We have not traced it.
+**Not the same.** A leave that once hung in a test of backups was [the test's mistake](tests-took-names-for-mirrors.md#a-fourth-test).

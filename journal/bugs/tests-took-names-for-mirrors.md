@@ -31,3 +31,9 @@ None.
 ## Independent review
 
 Only the names changed. Every step, wait and check is as it was, for the same roles.
+
+## A fourth test
+
+At `d5c72183`, on a starved host, `members_that_go_between_two_copies_are_members_of_the_restored_cluster` waited two minutes for east-2 to leave. It passed 42 other runs, and we guessed at hints left by a starved fill.
+The logs showed west-2 starting before west-1. The test cuts east-1 from west-1, which is harmless only if they are mirrors. Otherwise west-1 shares east-2's partitions, and east-1 must sync with it before it takes them, so the leave rightly waits.
+With the cut moved to the node that is no mirror, the test hung on its first try. It now asks the cluster for the mirror, and nothing else in it changed.

@@ -56,6 +56,7 @@ fn over_one_slow_link_both_drivers_get_right_answers() -> Result<()> {
     Ok(())
 }
 
+/// Writes so starved that they cross the slow link before they are answered leave nothing stale to read. The next test needs no speed.
 #[test]
 fn over_one_slow_link_the_stale_reads_of_r_1_are_caught() -> Result<()> {
     let cluster = six_nodes(Links::ONE_SLOW, 1)?;
@@ -63,6 +64,27 @@ fn over_one_slow_link_the_stale_reads_of_r_1_are_caught() -> Result<()> {
         &cluster,
         "--driver unpipelined --rate 1000 --seconds 15",
     )?)?;
+    let crossing_ms = Links::ONE_SLOW.round_trips_ms[2] as f64 / 2.0;
+    let were_writes_starved = report.dcs.iter().all(|it| it.writes.p50 > crossing_ms);
+    assert!(
+        wrong_as_it_ran(&report) > 0 || were_writes_starved,
+        "{report}"
+    );
+    Ok(())
+}
+
+/// The west gets the east's writes only by repair, which a starved machine makes later still.
+#[test]
+fn across_a_cut_link_the_stale_reads_of_r_1_are_caught() -> Result<()> {
+    let mut cluster = six_nodes(Links::REGIONAL, 1)?;
+    let mut bench = shop(&cluster, "--driver unpipelined --seconds 15")?;
+    let (east, west) = (cluster.names_in("east"), cluster.names_in("west"));
+    cluster.cut_one_way(&east, &west)?;
+    cluster.cut_one_way(&west, &east)?;
+    bench.run(Instant::now());
+    cluster.heal()?;
+    cluster.settle()?;
+    let report = bench.audit()?;
     assert!(wrong_as_it_ran(&report) > 0, "{report}");
     Ok(())
 }

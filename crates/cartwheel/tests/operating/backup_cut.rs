@@ -349,8 +349,12 @@ fn members_that_go_between_two_copies_are_members_of_the_restored_cluster() -> R
     let mut shop = Shop::open()?;
     let keys = shop.fill()?;
     let cut = shop.cut_all()?;
-    let early = shop.cluster.names_except(&["west-1"]);
-    shop.cluster.cut_one_way(&["east-1"], &["west-1"])?;
+    // East-1 takes east-2's partitions only once it has synced with their other owners, so the late node must be none of those.
+    // Which node of the west mirrors east-1 depends on the order in which they started.
+    let owners = (shop.cluster).owners(&format!("carts/{}", shop.new_key(true)?))?;
+    let late = (owners.iter().find(|it| it.starts_with("west"))).context("no owner in the west")?;
+    let early = shop.cluster.names_except(&[late]);
+    shop.cluster.cut_one_way(&["east-1"], &[late])?;
     wait_for("all copies but one", spec(2).patience, || {
         shop.order("PUT", &format!("backups/taken?cut={}", cut["cut"]), "")?;
         ensure!(shop.copied() == early);
@@ -360,19 +364,19 @@ fn members_that_go_between_two_copies_are_members_of_the_restored_cluster() -> R
     shop.cluster.kill("central-2")?;
     shop.order("POST", "members/central-2/remove", "")?;
     shop.order("POST", "members/east-2/leave", "")?;
-    let mut west = shop.cluster.client("west-1");
+    let mut west = shop.cluster.client(late);
     let mut listed = || -> Result<usize> {
         let status = west.status()?;
         Ok(status["members"].as_array().context("no members")?.len())
     };
-    wait_for("west-1 to see both go", spec(2).patience, || {
+    wait_for("the late node to see both go", spec(2).patience, || {
         ensure!(listed()? == 4);
         Ok(())
     })?;
     shop.cluster.stop("east-2")?;
     let path = format!("/v1/admin/backups/taken?cut={}", cut["cut"]);
     wait_for("the last copy", spec(2).patience, || {
-        shop.cluster.client("west-1").send("PUT", &path, &[], &[])?;
+        shop.cluster.client(late).send("PUT", &path, &[], &[])?;
         ensure!(shop.copied() == members);
         Ok(())
     })?;
