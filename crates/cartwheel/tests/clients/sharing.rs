@@ -203,6 +203,22 @@ fn a_token_with_one_connection_does_not_queue_behind_a_token_with_a_thousand() -
     Ok(())
 }
 
+/// A known issue. It is the last test, but for the flood's token.
+#[test]
+#[should_panic = "adds went before five reads"]
+fn one_connection_does_not_queue_behind_a_thousand_with_its_own_token() {
+    let shop = Shop::open("write", &[]).unwrap();
+    let mut flood = Vec::from_iter((0..1000).map(|_| shop.redis(&shop.till).unwrap()));
+    let adds = b"HINCRBY flood adds 1\r\n".repeat(200);
+    let send = || flood.iter_mut().try_for_each(|redis| redis.send(&adds));
+    let items = shop.read_during(5, "flood", send).unwrap();
+    let adds_first = items["adds"].as_u64().unwrap_or(0);
+    assert!(
+        adds_first < 50_000,
+        "{adds_first} of the flood's 200,000 adds went before five reads"
+    );
+}
+
 #[test]
 fn a_long_transaction_lets_others_in_between_its_commands() -> Result<()> {
     let shop = Shop::open("write", &[])?;
