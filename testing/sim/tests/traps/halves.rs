@@ -1,6 +1,7 @@
 //! An edit spreads no removal but in the lines that it replaces, so it takes no half of another's request anywhere.
 
 mod causes;
+mod unshared;
 
 use cartwheel_checker::{Change, OperationId, Read, Write};
 use cartwheel_ring::Key;

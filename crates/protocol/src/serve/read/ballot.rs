@@ -13,7 +13,7 @@ use super::canvass::{Canvass, Lack, Manner};
 use super::pushing::{self, Unsettled};
 use super::quorum::{Support, Verdict};
 use super::receipts::Tips;
-use super::{Reading, page};
+use super::{Reading, page, unshared};
 use crate::expiry::{self, Clearance};
 use crate::idempotency::{IdempotencyId, Receipt};
 use crate::message::Id;
@@ -365,6 +365,11 @@ impl Ballot {
         is_plain.then(|| Terms {
             voters: poll.voters().filter(|_| is_degraded).collect(),
             is_degraded,
+            is_without_vote: !is_degraded
+                && turn.settings.level >= Level::V13
+                && poll.owners.contains(&turn.me)
+                && poll.readiness(turn.me) < Readiness::Quorum
+                && poll.voters().count() + 1 == poll.owners.len(),
             spans_data_centers: !is_degraded
                 && super::sharing::are_two_most(turn)
                 && poll.voters().nth(1).is_some()
@@ -394,8 +399,15 @@ impl Ballot {
             }
         }
         let mut others = Vec::new();
+        let is_unshared = terms.is_without_vote
+            && (pages.iter()).any(|it| is_own_shown || it.row != pages[0].row);
         let (encoded, row, is_everywhere) = match (own, &pages[..]) {
             (Some(own), []) => (own.page.row.clone(), own.row.clone(), None),
+            _ if is_unshared => {
+                let own = own.as_ref().map(|it| &*it.row);
+                let (encoded, row) = unshared::merge(turn, name, &pages, own)?;
+                (encoded, row, Some(false))
+            }
             (None, [first, rest @ ..]) if rest.iter().all(|it| it.row == first.row) => {
                 let row = Arc::new(Row::decode(&first.row).ok()?);
                 (first.row.clone(), row, Some(first.is_everywhere))
@@ -447,7 +459,7 @@ impl Ballot {
             (!needs_receipts && !may_be_spent).then_some(())?;
         }
         let mut found = Box::new(page::of_cart(encoded, row, terms.is_degraded));
-        if terms.is_degraded {
+        if terms.is_degraded || is_unshared {
             crate::idempotency::mark_as_degraded(&mut found.records);
             found.voters = terms.voters.clone();
         }
@@ -473,6 +485,8 @@ impl Ballot {
 /// What all the plain answers of a ballot have in common.
 pub(crate) struct Terms {
     is_degraded: bool,
+    /// This node is an owner, and the only one that has not voted.
+    is_without_vote: bool,
     voters: SmallVec<[NodeId; 2]>,
     /// Receipts that all copies have are then on both sides of any cut.
     spans_data_centers: bool,

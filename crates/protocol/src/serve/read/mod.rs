@@ -11,6 +11,7 @@ pub(super) mod question;
 pub(crate) mod quorum;
 pub(super) mod receipts;
 mod sharing;
+mod unshared;
 
 use std::sync::Arc;
 
