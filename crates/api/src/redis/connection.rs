@@ -180,6 +180,9 @@ impl Connection<'_> {
         }
 
         let is_quiet = self.pipeline.depth() == 0 && sent.all;
+        if is_quiet {
+            self.output.shrink();
+        }
         let lacks_input = self.input.len() < self.needed;
         if is_quiet && (self.session.is_over || (self.has_ended && lacks_input)) {
             return Poll::Ready(Ok(()));

@@ -12,6 +12,8 @@ use crate::listener::Stream;
 
 /// An idle connection keeps a buffer of this size.
 const KEPT_BYTES: usize = 2 << 10;
+/// One that has more replies to make keeps this much. Growing it again in each round took a fiftieth of a busy node.
+const KEPT_WHILE_BUSY: usize = 16 << 10;
 /// A reply of up to this size needs no permit of its own.
 const SMALL_REPLY_BYTES: usize = 16 << 10;
 
@@ -96,10 +98,15 @@ impl Output {
         })
     }
 
+    /// For a connection that has no command under way.
+    pub fn shrink(&mut self) {
+        self.buffer.bytes.shrink_to(KEPT_BYTES);
+    }
+
     fn remove_sent(&mut self) {
         let sent = std::mem::take(&mut self.sent);
         self.buffer.bytes.drain(..sent);
-        self.buffer.bytes.shrink_to(KEPT_BYTES.max(self.len()));
+        self.buffer.bytes.shrink_to(KEPT_WHILE_BUSY.max(self.len()));
         self.covers.retain_mut(|Cover { permit, end }| {
             *end = end.saturating_sub(sent);
             permit.resize(permit.bytes().min(*end));
