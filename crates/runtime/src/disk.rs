@@ -35,7 +35,10 @@ pub struct Scrub {
 }
 
 pub(crate) enum DiskEvent {
-    Synced,
+    /// It says whether flushes or compactions need more of the processor.
+    Synced {
+        is_behind: bool,
+    },
     Failed(DiskError),
     Reopened(Recovered),
 }
@@ -48,7 +51,7 @@ enum Job {
 }
 
 enum Report {
-    Committed(Result<(), DiskError>),
+    Committed(Result<bool, DiskError>),
     Reopened(Recovered),
     UpkeepFailed,
 }
@@ -141,7 +144,7 @@ impl DiskThreads {
                         DiskEvent::Reopened(disk)
                     }
                     _ if self.is_reopening => continue,
-                    Report::Committed(Ok(())) => DiskEvent::Synced,
+                    Report::Committed(Ok(is_behind)) => DiskEvent::Synced { is_behind },
                     Report::Committed(Err(error)) => DiskEvent::Failed(error),
                     // It may have met a disk that has been opened again since. Errors stick, so ask.
                     Report::UpkeepFailed => match self.storage.try_get(&[]) {
@@ -169,6 +172,7 @@ impl Worker {
                     let outcome = self.storage.commit(&batch);
                     // The node's thread then frees the batch's bytes, and so can use that memory again at once.
                     drop(batch);
+                    let outcome = outcome.map(|()| self.storage.is_behind());
                     _ = self.reports.send(Report::Committed(outcome));
                     if began.elapsed() > SLOW_COMMIT {
                         tracing::debug!(millis = began.elapsed().as_millis(), "a commit was slow");
@@ -324,7 +328,7 @@ mod tests {
         disk.commit(batch());
         assert!(matches!(
             poll_fn(|cx| disk.poll_event(cx)).await,
-            DiskEvent::Synced
+            DiskEvent::Synced { .. }
         ));
     }
 
@@ -345,7 +349,7 @@ mod tests {
         let synced = async |disk: &mut DiskThreads| {
             assert!(matches!(
                 poll_fn(|cx| disk.poll_event(cx)).await,
-                DiskEvent::Synced
+                DiskEvent::Synced { .. }
             ));
         };
 

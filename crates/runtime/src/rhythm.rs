@@ -34,6 +34,12 @@ const SYNCS_IN_A_ROUND_TRIP: u32 = 3;
 /// With a shorter round trip, the periods would be below what the timers can keep.
 const SHORTEST_ROUND_TRIP: Duration = Duration::from_millis(4);
 
+/// While the disk's threads are behind, the node leaves them one part of its time in so many.
+const PARTS_FOR_THE_DISK: u32 = 4;
+/// The disk's word on that comes with each commit, and holds for so long.
+const DISKS_WORD_LASTS: Duration = Duration::from_secs(1);
+const LONGEST_REST: Duration = Duration::from_millis(2);
+
 /// The periods that are in force, and the count from which the next are chosen.
 #[derive(Default)]
 pub struct Rhythm {
@@ -46,6 +52,9 @@ pub struct Rhythm {
     window_began: Time,
     requests: u32,
     is_busy: bool,
+    is_disk_behind_until: Time,
+    /// When the last rest for the disk was reckoned to end.
+    rested: Time,
 }
 
 impl Rhythm {
@@ -104,6 +113,24 @@ impl Rhythm {
         (self.window_began, self.requests) = (now, 0);
     }
 
+    pub(crate) fn note_disk(&mut self, now: Time, is_behind: bool) {
+        self.is_disk_behind_until = now + DISKS_WORD_LASTS * u32::from(is_behind);
+    }
+
+    /// How long to sleep now. The disk's threads are so nice that they get little but idle time, and cannot be made less so.
+    pub(crate) fn rest_for_the_disk(&mut self, now: Time) -> Option<Duration> {
+        let owed = 1.0 / f64::from(PARTS_FOR_THE_DISK) - self.idle_share();
+        if now >= self.is_disk_behind_until || owed <= 0.0 {
+            self.rested = now;
+            return None;
+        }
+        let rest = (now - self.rested).mul_f64(owed / (1.0 - owed));
+        (rest >= SHORTEST_SLEEP).then(|| {
+            self.rested = now + rest.min(LONGEST_REST);
+            rest.min(LONGEST_REST)
+        })
+    }
+
     /// Whether the last window had many requests, however short the links are.
     pub(crate) fn is_busy(&self) -> bool {
         self.is_busy
@@ -134,6 +161,24 @@ mod tests {
             rhythm.turn_micros.load(Relaxed),
             rhythm.between_syncs().as_micros(),
         )
+    }
+
+    #[test]
+    fn a_node_with_no_idle_time_rests_a_quarter_of_it_while_its_disk_is_behind() {
+        let (mut rhythm, mut now) = (Rhythm::default(), Time::default() + WINDOW);
+        (0..1000).for_each(|_| rhythm.finished());
+        rhythm.review(now, || Duration::ZERO);
+        let mut millis_rested = |is_behind| {
+            let (began, mut rested) = (now, Duration::ZERO);
+            rhythm.note_disk(now, is_behind);
+            while now - began < 2 * DISKS_WORD_LASTS {
+                now += Duration::from_millis(3);
+                let rest = rhythm.rest_for_the_disk(now).unwrap_or_default();
+                (now, rested) = (now + rest, rested + rest);
+            }
+            rested.as_millis().div_ceil(10) * 10
+        };
+        assert_eq!([false, true].map(&mut millis_rested), [0, 250]);
     }
 
     #[test]

@@ -98,6 +98,8 @@ struct Layers {
     /// behind a writer that is itself waiting for a cold scan.
     buffers: RwLock<Buffers>,
     tables: Tables,
+    /// Compaction was behind at the last look.
+    may_owe_compaction: AtomicBool,
 }
 
 #[derive(Default)]
@@ -187,6 +189,7 @@ impl Engine {
             flusher: None,
         };
         let layers = Arc::new(Layers {
+            may_owe_compaction: AtomicBool::new(false),
             buffers: RwLock::default(),
             tables,
         });
@@ -263,6 +266,19 @@ impl Engine {
         (self.log_bytes.load(Relaxed)).min(2 * self.write_buffer_bytes) as u64
     }
 
+    pub fn is_behind(&self) -> bool {
+        let (Some(writer), most) = (self.writer.try_lock(), self.write_buffer_bytes) else {
+            return false;
+        };
+        let is_half_full = writer.log.bytes_since_switch() >= most
+            || self.layers.buffers.read().filling.bytes() >= most / 2;
+        // Asking the tables takes a lock that a nice thread may hold.
+        let may_owe = &self.layers.may_owe_compaction;
+        let owes = may_owe.swap(false, Relaxed) && self.layers.tables.is_compaction_behind();
+        may_owe.fetch_or(owes, Relaxed);
+        owes || is_half_full && writer.latest_flush.get().is_none()
+    }
+
     fn is_due_a_flush(&self, writer: &Writer) -> bool {
         let log_bytes = writer.log.bytes_since_switch();
         // A commit would have to wait for the fill.
@@ -306,6 +322,7 @@ impl Engine {
             if outcome.is_ok() {
                 layers.buffers.write().flushing = Arc::default();
             }
+            (layers.may_owe_compaction).store(layers.tables.is_compaction_behind(), Relaxed);
             let blank = |path: PathBuf| Log::blank(&path, mark.last_commit).map_err(failed);
             let outcome = outcome.and_then(|()| to_blank.map_or(Ok(()), blank));
             flush.get_or_init(|| {

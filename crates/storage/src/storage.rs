@@ -120,6 +120,11 @@ impl Storage {
         })
     }
 
+    /// Whether commits will soon have to wait for a flush or a compaction, unless those get more of the processor. Ask between commits.
+    pub fn is_behind(&self) -> bool {
+        (self.guarded(|open| Ok(open.engine.is_behind()))).unwrap_or_default()
+    }
+
     /// Makes a read that the node could not. This may wait for the device.
     pub fn read(&self, read: &Read) -> FinishedRead {
         if read.chore.as_ref().is_some_and(|it| it.is_long) {

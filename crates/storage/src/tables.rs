@@ -28,9 +28,9 @@ use crate::table_file;
 /// The empty key is ours. It holds the [`Mark`].
 pub const MARK_KEY: &[u8] = b"";
 
-/// At this niceness a busy background thread gets a fifth of a contended core: too little to hold
-/// up requests, yet enough that compaction is not starved into stalling writes.
-const BACKGROUND_NICENESS: i32 = 6;
+/// At this niceness a background thread gets the idle time, and a twentieth of a core that has none. If that is too little, the node
+/// [leaves it more](crate::Storage::is_behind). See `journal/flushes-in-idle-time.md`.
+const BACKGROUND_NICENESS: i32 = 13;
 
 /// Each of these tables costs every read a look at its filter.
 const MAX_UNCOMPACTED_TABLES: u64 = 24;
@@ -316,6 +316,13 @@ impl Tables {
         .map_err(classify)?;
         self.size_cache();
         self.take_inventory()
+    }
+
+    /// Whether compaction is two thirds of the way to holding flushes up.
+    pub fn is_compaction_behind(&self) -> bool {
+        let debt = self.property("rocksdb.estimate-pending-compaction-bytes");
+        self.property("rocksdb.num-files-at-level0") >= MAX_UNCOMPACTED_TABLES / 3 * 2
+            || debt > (self.bytes() + SPARE_DEBT_BYTES) / 3 * 2
     }
 
     /// Waits while compaction is too far behind to take another flush.
