@@ -227,8 +227,10 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [What the fixes of level 12 cost](cost-of-level-12.md): about 4% more CPU, which at the target's rate is seconds of queue.
 - [A test puts ceilings on what a request costs](ceilings-on-costs.md): a test counts what each kind of request takes.
 - [A busy entry's writes leave together](departures.md): a tenth less CPU for a node, for 2 to 8 ms of gathering. Why the loopback and convoys stay.
+- [Flushes and compactions run in idle time](flushes-in-idle-time.md): a flush took a fifth of a busy node's core for over a second.
 - [Packets leave in the middle of a turn, and the disk is synced half as often](halves-of-a-turn.md): packets leave twice in a turn, syncs come half as often, and fat LTO gained nothing that we could show.
 - [Why hot rows are long, and what was made cheaper](hot-rows.md): concurrent sets get a lane of their own, and unused dots no longer split a context.
 - [Rows merge in place](merging-in-place.md): a merge costs what its delta does. Encoding and decoding still cost what the row does.
+- [A read through an owner that is catching up takes one round](reads-without-a-vote.md): it keeps what its two voters differ in, and marks the context.
 - [A turn's writes are saved as one shipment](shipments.md) (current, from level 13): a ninth of the messages, whether writes are full or short. It splits where a replica tells them apart.
 - [A read waits less for turns, repeats and the processor](waits-of-a-read.md): shorter turns, sooner repeats and short time slices, at the price of idle CPU.
