@@ -31,7 +31,7 @@ pub struct Clocks {
 }
 
 /// Two right clocks differ by no more than the read took, and this. If two differ by more, a third is asked for.
-pub(super) const SKEW: Duration = Duration::from_millis(20);
+pub const SKEW: Duration = Duration::from_millis(20);
 /// Where there is no third, two still agree if they differ by no more than the read took, and this.
 const TOLERANCE: Duration = Duration::from_millis(1000);
 

@@ -503,6 +503,25 @@ impl<'h> Cart<'h> {
         })
     }
 
+    /// Whether a degraded write may have ended an earlier deadline, beyond a cut that lasted until this one was saved. This one is
+    /// then void.
+    fn may_have_missed_a_drop(&self, deadline: &Operation) -> bool {
+        let is_out_of_reach = |write: &Operation| {
+            self.history.faults.iter().any(|it| {
+                matches!(it.kind, FaultKind::Cut { .. })
+                    && it.start <= write.end
+                    && it.end >= deadline.end
+            })
+        };
+        self.writes.iter().any(|write| {
+            matches!(write.outcome, Outcome::Saved { degraded: true })
+                && write.start <= deadline.end
+                && changes_of(write).iter().any(may_end_deadline)
+                && (self.deadlines.iter()).any(|it| self.may_have_seen(write, it.write))
+                && is_out_of_reach(write)
+        })
+    }
+
     /// A write whose client knew of the item, and whose deadline must have taken it before the read began.
     fn deadline_outlived(&self, item: &str, add: &Operation, view: &View) -> Option<OperationId> {
         let error = self.history.setup.clock_error?;
@@ -531,7 +550,10 @@ impl<'h> Cart<'h> {
                     .is_some_and(|context| context.shows(item))
         };
         let found = writes.find(|write| {
-            knew_item(write) && self.must_reflect(view, write) && !self.may_be_replaced(write, view)
+            knew_item(write)
+                && self.must_reflect(view, write)
+                && !self.may_be_replaced(write, view)
+                && !self.may_have_missed_a_drop(write)
         });
         found.map(|write| write.id)
     }

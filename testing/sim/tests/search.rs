@@ -218,6 +218,15 @@ fn renewals_that_are_saved_across_cuts_hold() {
     check(FIRST_RENEWAL_SEED..FIRST_RENEWAL_SEED + 400);
 }
 
+/// See `journal/bugs/fresh-renewal-seeds.md`.
+#[test]
+fn a_read_that_hears_no_other_clock_shows_no_expired_cart() {
+    let seed = FIRST_RENEWAL_SEED + 553;
+    for failure in search(seed..seed + 1, 1, |_| false).failures {
+        assert!(failure.only_late.is_some(), "{failure}");
+    }
+}
+
 #[test]
 fn removals_with_old_contexts_bring_no_expired_line_back() {
     let report = check(FIRST_OLD_CONTEXT_SEED..FIRST_OLD_CONTEXT_SEED + 200);
@@ -284,16 +293,6 @@ mod known_issues {
                 "it has got worse: {took:?}"
             );
             assert!(took <= LATEST_LISTED, "a write took too long: {took:?}");
-        }
-    }
-
-    /// A change to the protocol may give the seed another run, and cure nothing. See `journal/bugs/fresh-renewal-seeds.md`.
-    #[test]
-    #[should_panic = "OutlivedDeadline on"]
-    fn a_read_that_hears_no_other_clock_shows_no_expired_cart() {
-        let seed = FIRST_RENEWAL_SEED + 553;
-        for failure in search(seed..seed + 1, 1, |_| false).failures {
-            assert!(failure.only_late.is_some(), "{failure}");
         }
     }
 }

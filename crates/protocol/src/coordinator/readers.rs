@@ -443,6 +443,13 @@ impl Desk {
     ) {
         found.unheard = self.unheard.count(local);
         if concerns_expiry(&found, footing) {
+            if !found.degraded && footing.lacks_a_clock(&found) {
+                found.degraded = true;
+                if party[0].manner.strict && !party[0].manner.or_any_copy {
+                    let refusal = Err(Refusal::OnlyDegraded);
+                    return self.answer(local, party, refusal, has_polled_for_tokens);
+                }
+            }
             match footing.judge(&found, copies) {
                 Verdict::Show(row, moment) => found.show(row, moment),
                 Verdict::ReadAgain => return Expiries::read_again(local, &mut self.reads, party),

@@ -32,6 +32,8 @@ pub(super) struct Stamping {
     cleared: Row,
     empties: bool,
     is_reviewed: bool,
+    /// Its review hears no second clock.
+    pub is_on_one_node: bool,
     /// An owner has turned its renewal back.
     is_too_late: bool,
     /// The records that a correction has ended. They are no part of what the client wrote.
@@ -227,7 +229,7 @@ impl Stamping {
         let is_cut_off = self.came.is_lone && (is_degraded || now.is_lone);
         let lag = Duration::from_millis(self.came.time.0.saturating_sub(findings.clock.0));
         if let Some(stamped) = self.stamped.as_mut().filter(|it| it.stamp.is_lone()) {
-            stamped.is_final |= is_cut_off || lag >= RENEWAL_GRACE;
+            stamped.is_final |= is_cut_off || self.is_on_one_node || lag >= RENEWAL_GRACE;
         }
     }
 

@@ -198,6 +198,7 @@ impl Writer {
             .and_then(|it| it.dots().live_dots(Dot::FIRST).next());
         (writer.report, writer.needs_numbers, writer.value) = (report, needs_numbers, value);
         let w = w.unwrap_or(local.settings.w);
+        writer.stamping.is_on_one_node = w == 1;
         let destination = Destination {
             key,
             w,
@@ -707,6 +708,7 @@ pub(super) fn instant(local: &Local) -> Instant {
             &local.view,
             &local.peers,
             local.now,
+            true,
         ),
         real: local.real_now,
     }

@@ -18,13 +18,15 @@ use crate::time::millis;
 /// A machine that has answered so lately is taken to be in reach. Its confirmation then corrects a slow stamp.
 const LATELY: Duration = millis(500);
 
-/// Whether the node has no clock to go by but its own machine's, although the cluster has others.
+/// Whether the node has no clock to go by but its own machine's, although the cluster has others. A write to one node hears none of
+/// theirs.
 pub(crate) fn has_a_lone_clock(
     me: NodeId,
     agreement: &Agreement,
     view: &View,
     peers: &Peers,
     now: Time,
+    awaits_a_replica: bool,
 ) -> bool {
     let since = now.saturating_sub(LATELY).max(Time::from_micros(1));
     let machine = |node| Machine::of(view.members(), node);
@@ -32,7 +34,7 @@ pub(crate) fn has_a_lone_clock(
         |it: &NodeId| peers.has_answered_since(*it, since) && machine(*it) != machine(me);
     agreement.is_unchecked(now)
         && clocks_needed(view, view.replicas()) > 1
-        && !view.present().iter().any(is_in_reach)
+        && !(awaits_a_replica && view.present().iter().any(is_in_reach))
 }
 
 /// The birth of what such a node stamps. Each run has its own, and so has each cut, since a deadline may have seen the last one's.

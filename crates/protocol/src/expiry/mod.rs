@@ -48,6 +48,6 @@ pub use self::horizon::RENEWAL_GRACE;
 pub(crate) use self::horizon::{Asked, Clearance, Handover, Horizon};
 pub(crate) use self::lone_clock::{has_a_lone_clock, lone_birth};
 pub(crate) use self::offsets::{Estimate, Offsets};
-pub(crate) use self::verdict::{Ending, Findings, Verdict, judge};
+pub(crate) use self::verdict::{Ending, Findings, Verdict, expires_between, judge};
 pub(crate) use self::volumes::Volumes;
 pub(crate) use self::witnesses::{Witness, Witnesses};

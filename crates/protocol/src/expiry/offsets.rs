@@ -12,12 +12,14 @@ use crate::time::millis;
 /// With its own clock, two others outvote a wrong one. A third is there in case one has just gone.
 const MACHINES_KEPT: usize = 3;
 pub(super) const LIFE: Duration = millis(10_000);
-/// A pong that took longer says too little.
-const SLOWEST_PONG: Duration = millis(500);
+/// A pong that took longer says too little, unless the node has nothing better to go by.
+pub(super) const SLOWEST_PONG: Duration = millis(500);
 /// A node that has had no event for this long has been paused.
 pub(super) const LONGEST_STEP: Duration = millis(200);
 /// Clocks that differ by no more than so many milliseconds are alike.
 const ALIKE: i64 = 3;
+/// A clock that is behind by no more than so many milliseconds is right.
+const SKEW: i64 = cartwheel_expiry::SKEW.as_millis() as i64;
 
 /// How far the clocks of the machines that were heard last are ahead of this node's.
 #[derive(Debug, Clone, Default)]
@@ -48,18 +50,19 @@ pub(crate) struct Estimate {
 }
 
 impl Offsets {
-    /// Takes in the answer to a ping that was `sent` then. One of its own tells only how many clocks are `needed`.
+    /// Takes in the answer to a ping that was `sent` then. One of its own tells only how many clocks are `needed`,
+    /// and so does one that took longer than the `slowest`.
     pub fn heard(
         &mut self,
         own: (Machine, Timestamp),
         (machine, clock): (Machine, Timestamp),
         sent: Time,
-        needed: usize,
+        (needed, slowest): (usize, Duration),
         now: Time,
     ) {
         self.is_alone = needed == 1;
         let took = now - sent;
-        if machine == own.0 || took > SLOWEST_PONG || sent <= self.doubted {
+        if machine == own.0 || took > slowest || sent <= self.doubted {
             return;
         }
         self.heard.retain(|it| it.machine != machine);
@@ -93,6 +96,10 @@ impl Offsets {
         self.doubted = now;
     }
 
+    pub fn has_any(&self, now: Time) -> bool {
+        self.heard.iter().any(|it| now - it.heard < LIFE)
+    }
+
     pub fn estimate(&self, own: Timestamp, now: Time) -> Estimate {
         let recent = || (self.heard.iter()).filter(|it| !self.is_alone && now - it.heard < LIFE);
         // A slow pong fits many clocks. It bears this one out only if it does not also fit another that is surely ahead.
@@ -102,7 +109,10 @@ impl Offsets {
             })
         };
         if recent().any(|it| it.at_least <= ALIKE && it.at_most >= -ALIKE && !fits_a_later(it)) {
-            let (time, is_sure) = (own, true);
+            // If all were slow, they fit a clock that is behind as well. An early stamp can lose a line, and a late one cannot.
+            let most_behind = recent().map(|it| it.at_most).min().unwrap_or(0);
+            let doubt = most_behind.saturating_sub(SKEW).max(0);
+            let (time, is_sure) = (Timestamp(own.0.saturating_add_signed(doubt)), true);
             return Estimate { time, is_sure };
         }
         let mut offsets = SmallVec::<[i64; 4]>::from_iter(recent().map(|it| it.at_most).chain([0]));

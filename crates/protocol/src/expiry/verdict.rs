@@ -138,6 +138,11 @@ pub(crate) fn judge(findings: &Findings) -> Verdict {
     }
 }
 
+/// Whether a cart shows otherwise at the `later` time than at the `earlier`, since a deadline passes.
+pub(crate) fn expires_between(row: &Row, earlier: Timestamp, later: Timestamp) -> bool {
+    Timeline::at(row, earlier).last_end() < Timeline::at(row, later).last_end()
+}
+
 fn may_be_unsaved(findings: &Findings, expiry: &Row) -> bool {
     findings.missed_a_holder || findings.copies.iter().any(|copy| !copy.covers(expiry))
 }

@@ -38,7 +38,7 @@ use cartwheel_ring::{Key, NodeId};
 
 pub(crate) use self::errand::{Errand, Untaken};
 use self::holdings::Holdings;
-use self::home::{Handing, Numbering, Removal, Saving, Step, Turns};
+use self::home::{Bound, Handing, Numbering, Removal, Saving, Step, Turns};
 pub(crate) use self::inspection::Inspection;
 pub(crate) use self::items::*;
 pub(crate) use self::keepers::{Handover, Keepers, Unanswered};
@@ -100,7 +100,9 @@ impl Serve {
                 let has_moved_in = all.any(|it| turn.partitions.of(it).has_moved_in());
                 turn.peers.reply(from, tag, Reply::Present { has_moved_in })
             }
-            Item::Request(tag, Request::Save(save)) => self.witness(turn, (from, tag), save, false),
+            Item::Request(tag, Request::Save(save)) => {
+                self.witness(turn, (from, tag), save, Bound::ForHome)
+            }
             Item::Request(tag, Request::Sift { key, add, copy }) => {
                 let sifted = self.saving.sift(&key, add, &copy).map(Box::new);
                 turn.peers.reply(from, tag, Reply::Sifted(sifted))
@@ -109,7 +111,7 @@ impl Serve {
                 self.admit_as_keeper(turn, (from, tag), Step::Number(ask))
             }
             Item::Request(tag, Request::SaveInTurn(save)) => {
-                self.witness(turn, (from, tag), save, true)
+                self.witness(turn, (from, tag), save, Bound::ForKeeper)
             }
             Item::Found(key, dots) => self.saving.note_found(turn, &key, &dots),
             Item::Earlier(key, dots) => self.saving.note_earlier(turn, &key, &dots),
@@ -158,19 +160,9 @@ impl Serve {
         None
     }
 
-    fn witness(
-        &mut self,
-        turn: &mut Turn,
-        asker: (NodeId, Tag),
-        save: Box<Save>,
-        is_for_keeper: bool,
-    ) {
+    fn witness(&mut self, turn: &mut Turn, asker: (NodeId, Tag), save: Box<Save>, bound: Bound) {
         let came = turn.now;
-        let removal = Removal {
-            save,
-            is_for_keeper,
-            came,
-        };
+        let removal = Removal { save, bound, came };
         if let Some(removal) = self.numbering.witness(turn, asker, removal) {
             self.admit_delta(turn, asker, removal);
         }
@@ -178,9 +170,14 @@ impl Serve {
 
     fn admit_delta(&mut self, turn: &mut Turn, asker: (NodeId, Tag), mut it: Removal) {
         it.save.waited = it.save.waited.saturating_add(turn.now - it.came);
-        match it.is_for_keeper {
-            true => self.admit_as_keeper(turn, asker, Step::Save(it.save)),
-            false => self.admit(turn, asker, Step::Save(it.save)),
+        match it.bound {
+            Bound::ForKeeper => self.admit_as_keeper(turn, asker, Step::Save(it.save)),
+            Bound::ForHome => self.admit(turn, asker, Step::Save(it.save)),
+            Bound::ForReplicas => {
+                if self.turns.end_step(asker, &it.save.delta.parcel.key) {
+                    self.saving.add(turn, asker, it.save)
+                }
+            }
         }
     }
 
@@ -249,11 +246,13 @@ impl Serve {
         self.follow_disk(turn);
         // A delta is merged or parked as the node takes its own shipment, and this is called again after that.
         if !self.saving.has_arrivals() && turn.peers.is_quiet() {
-            for (asker, step) in
-                self.turns
-                    .take_next(turn, &self.numbering, &self.saving, &self.replica)
-            {
-                self.take_step(turn, asker, step);
+            for it in (self.turns).take_next(turn, &self.numbering, &self.saving, &self.replica) {
+                match it.step {
+                    Step::Save(save) if it.is_stale => {
+                        self.witness(turn, it.asker, save, Bound::ForReplicas)
+                    }
+                    step => self.take_step(turn, it.asker, step),
+                }
             }
         }
         self.saving.end_turn(turn, &mut self.numbering);

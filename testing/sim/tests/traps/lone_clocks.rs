@@ -1,8 +1,10 @@
-//! A machine that starts while it is cut off has only its own clock, which may be slow.
+//! A machine that starts while it is cut off, or hears others only late, has little but its own clock, which may be slow.
 
 use cartwheel_causal::{Change, details_of};
+use cartwheel_checker::{Read, Write};
+use cartwheel_protocol::Kind;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, seconds};
+use cartwheel_sim::{Cluster, Host, Shape, SlowLink, add, cart, expire, millis, seconds};
 
 use crate::expiry::mug_for;
 use crate::known_issues::{A, B, shape};
@@ -110,6 +112,99 @@ fn a_unit_that_one_clock_stamped_outlives_a_checkout_beyond_the_cut_and_its_pric
     looks::edit(&mut cluster, B, vec![Change::Clear]);
     let owners = cluster.owners(&cart("k")).try_into().unwrap();
     assert!(!looks::has_price_in_the_end(&mut cluster, owners));
+}
+
+/// The mug has ten seconds, and its owners are all that there is. The fault comes after one, and the add 50 ms after the deadline.
+fn after_a_late_add_to_one_node(fault: impl Fn(&mut Cluster)) -> String {
+    let (mut cluster, key) = (Cluster::settled(shape(1), 0), cart("k"));
+    mug_for(seconds(10), &mut cluster, B, &key);
+    let due = cluster.now() + millis(10_050);
+    cluster.run_for(seconds(1));
+    fault(&mut cluster);
+    cluster.run_for(due - cluster.now());
+    cluster.save(
+        A,
+        &key,
+        Write {
+            w: 1,
+            ..add("pen", 1)
+        },
+    );
+    cluster.heal();
+    cluster.run_for(seconds(20));
+    cluster.shows(B, &key)
+}
+
+fn slow_down_pongs(cluster: &mut Cluster, by: u64) {
+    let others = Vec::from_iter(cluster.hosts().filter(|it| *it != A));
+    let delay = millis(by);
+    cluster.slow_link(
+        &others,
+        &[A],
+        SlowLink {
+            delay,
+            ..SlowLink::default()
+        },
+    );
+}
+
+#[test]
+fn a_late_add_to_one_node_stays_although_every_pong_is_as_slow_as_its_clock() {
+    let shown = after_a_late_add_to_one_node(|cluster| {
+        slow_down_pongs(cluster, 300);
+        cluster.set_wall_clock(A, -250);
+    });
+    assert_eq!(shown, "1 pen");
+}
+
+#[test]
+fn so_it_does_on_a_node_that_has_had_only_very_slow_pongs_since_it_started() {
+    let shown = after_a_late_add_to_one_node(|cluster| {
+        slow_down_pongs(cluster, 700);
+        cluster.set_wall_clock(A, -HOUR);
+        cluster.restart(A);
+    });
+    assert_eq!(shown, "1 pen");
+}
+
+#[test]
+fn so_it_does_on_a_node_that_is_in_reach_of_others_and_has_had_no_pong() {
+    let shown = after_a_late_add_to_one_node(|cluster| {
+        cluster.run_for(millis(8900));
+        cluster.hold(|item| item.to == A && item.is(Kind::Pong));
+        cluster.set_wall_clock(A, -5000);
+        cluster.restart(A);
+    });
+    assert_eq!(shown, "1 pen");
+}
+
+/// Its node and a neighbour tell the time at once, and the owners answer after a pen has come.
+#[test]
+fn a_lifetime_counts_from_the_end_of_a_slow_read() {
+    let (mut cluster, key) = (Cluster::settled(shape(3), 0), cart("k"));
+    cluster.save(B, &key, add("mug", 1));
+    let (via, owners) = (cluster.strangers(&key)[0], cluster.owners(&key));
+    let far = Vec::from_iter((owners.into_iter()).filter(|it| cluster.dc(*it) != cluster.dc(via)));
+    let writer = far[0];
+    cluster.hold(move |item| item.from == via && far.contains(&item.to) && item.asks_for_read());
+    let read = cluster.submit_timed_read(
+        via,
+        &key,
+        Read {
+            r: 2,
+            ..Read::default()
+        },
+    );
+    cluster.run_for(millis(1200));
+    cluster.save(writer, &key, add("pen", 1));
+    cluster.release();
+    cluster.wait(read);
+    assert_eq!(cluster.says(read), "1 mug, 1 pen");
+    cluster.save(via, &key, expire(read, Some(seconds(1))));
+    assert_eq!(cluster.shows(B, &key), "1 mug, 1 pen");
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.shows(B, &key), "nothing");
+    cluster.finish();
 }
 
 mod known_issues {

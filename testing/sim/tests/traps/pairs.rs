@@ -1,9 +1,9 @@
 //! Restarts while the third owner is away, and the promises that make them safe.
 
-use cartwheel_checker::Write;
+use cartwheel_checker::{Read, Write};
 use cartwheel_protocol::Kind;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Host, Shape, SlowLink, add, cart, expire, millis, seconds};
 
 use crate::{cart_bound_for, neighbours, nine};
 
@@ -339,6 +339,42 @@ fn a_cover_tells_the_time_with_a_strangers_clock() {
     let read = cluster.read_time(a, &key);
     assert_eq!(cluster.says(read), "1 mug");
     cluster.finish();
+}
+
+#[test]
+fn a_cover_that_hears_no_other_clock_says_so_once_a_deadline_has_passed_by_its_own() {
+    for (lifetime, strict, answer) in [
+        (6, false, "1 mug (degraded)"),
+        (6, true, "refused"),
+        (60, false, "1 mug"),
+    ] {
+        let key = cart("k");
+        let (mut cluster, [a, b, _]) = paired(&key);
+        let read = cluster.read_time(a, &key);
+        cluster.save(a, &key, expire(read, Some(seconds(lifetime))));
+        cluster.crash(b);
+        cluster.run_for(millis(5700));
+        let delay = seconds(2);
+        cluster.slow_links_of(
+            &[a],
+            SlowLink {
+                delay,
+                ..SlowLink::default()
+            },
+        );
+        cluster.run_for(millis(400));
+        let read = cluster.submit_timed_read(
+            a,
+            &key,
+            Read {
+                r: 2,
+                strict,
+                ..Read::default()
+            },
+        );
+        cluster.wait(read);
+        assert_eq!(cluster.says(read), answer);
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A deadline that has missed a degraded write still holds, if the removals since show that its cart was never empty.
 
 use cartwheel_checker::{OperationId, Write};
-use cartwheel_protocol::Level;
+use cartwheel_protocol::{self as protocol, Level};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Revert, add, cart, expire, millis, remove, seconds, set};
 
@@ -438,6 +438,50 @@ fn a_node_that_is_reverted_unseen_gives_no_two_removals_one_trace() {
         .into_iter()
         .for_each(|it| cluster.mend(it));
     cluster.save(home, &key, remove(before, "hat"));
+    cluster.save(home, &key, add("pen", 1));
+    cluster.save(home, &key, remove(before, "mug"));
+    let shown = after_the_deadline(cluster, other, &key);
+    assert_eq!(shown, "1 pen", "a saved add is lost");
+}
+
+/// A removal of the hat has had its witness's step, and waits in line behind a renewal that no second owner has confirmed.
+fn with_a_removal_in_line(key: &Key) -> (Cluster, [Host; 3], OperationId) {
+    let (mut cluster, owners @ [home, ..]) = at_snapshot(key);
+    cluster.save(home, key, add("jar", 1));
+    let before = cluster.read(home, key);
+    cluster.hold(move |item| item.to == home && item.confirms_disk());
+    let renewal = protocol::Write {
+        lifetime: Some(seconds(60)),
+        ..protocol::Write::of(key.clone(), protocol::Edit::Cart(Vec::new()))
+    };
+    let [entry, _] = neighbours(&cluster, home);
+    cluster.begin_unrecorded(entry, protocol::Request::Write(renewal.into()));
+    cluster.run_for(millis(20));
+    cluster.begin(entry, key, remove(before, "hat"));
+    cluster.run_for(millis(20));
+    assert!(cluster.run_until(millis(20), |it| it.can_snapshot_machine(home)));
+    (cluster, owners, before)
+}
+
+/// In the lost past the mug goes together with the hat, under one trace.
+#[test]
+fn nor_does_one_whose_snapshot_has_a_removal_that_waits_for_its_turn() {
+    let key = cart("k");
+    let (mut cluster, [home, other, _], before) = with_a_removal_in_line(&key);
+    let [_, stranger] = neighbours(&cluster, other);
+    let cuts = cluster.isolate(&[stranger]);
+    cluster.begin(home, &key, remove(before, "mug"));
+    cluster.run_for(millis(20));
+    cluster.release();
+    cluster.run_for(millis(200));
+
+    cluster.revert(home, with_a_removal_in_line(&key).0, Revert::ClockGoesBack);
+    cluster.isolate(&[home, stranger]);
+    cuts.into_iter().for_each(|it| cluster.mend(it));
+    cluster.run_for(seconds(5));
+    for item in ["hat", "jar"] {
+        cluster.save(home, &key, remove(before, item));
+    }
     cluster.save(home, &key, add("pen", 1));
     cluster.save(home, &key, remove(before, "mug"));
     let shown = after_the_deadline(cluster, other, &key);

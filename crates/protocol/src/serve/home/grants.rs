@@ -100,12 +100,7 @@ pub(super) fn grant(
         exactly: LazyCell::new(|| offers.growth(key, &row, now)),
         in_this_group: 0,
     };
-    let stamper = Stamper::new(
-        turn,
-        key,
-        &row,
-        group.iter().flat_map(|it| &it.number.writes),
-    );
+    let stamper = Stamper::new(turn, key, &row, group.iter().map(|it| it.number));
     let sifted = SmallVec::<[_; 1]>::from_iter(group.iter().map(|it| {
         let mut sources = sources(&it.number.writes, &it.known.records, &row);
         let stamps = stamps(&stamper, &it.number.writes, &mut sources);

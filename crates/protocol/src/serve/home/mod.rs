@@ -17,6 +17,6 @@ mod witnesses;
 mod write;
 
 pub(super) use self::handing::Handing;
-pub(super) use self::numbering::{Numbering, Removal};
+pub(super) use self::numbering::{Bound, Numbering, Removal};
 pub(super) use self::saving::Saving;
 pub(super) use self::turns::{Step, Turns};

@@ -4,6 +4,7 @@
 //! and share the next. So a witness that stalls leaves few dots unused, and a busy home does less for each write.
 //!
 //! A delta that is to get a trace waits for a step likewise, before it takes its turn. Its trace is then from that witness's series.
+//! If it has had to wait for its turn, it takes [another](super::turns) then.
 
 use std::time::Duration;
 
@@ -63,9 +64,18 @@ type Stepping = (Asker, Option<Offer>);
 
 pub(in crate::serve) struct Removal {
     pub save: Box<Save>,
-    /// Its entry takes this node for the key's keeper.
-    pub is_for_keeper: bool,
+    pub bound: Bound,
     pub came: Time,
+}
+
+/// Where a delta goes once it has had its step.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::serve) enum Bound {
+    ForHome,
+    /// Its entry takes this node for the key's keeper.
+    ForKeeper,
+    /// Its turn has come.
+    ForReplicas,
 }
 
 impl Numbering {
@@ -76,7 +86,8 @@ impl Numbering {
         asker @ (entry, _): Asker,
         removal: Removal,
     ) -> Option<Removal> {
-        if (entry == turn.me && self.offers.has_new_dots(asker))
+        let has_waited = removal.bound == Bound::ForReplicas;
+        if (entry == turn.me && !has_waited && self.offers.has_new_dots(asker))
             || !takes_a_trace(turn, &removal.save)
         {
             return Some(removal);

@@ -7,7 +7,7 @@ use cartwheel_causal::{Allocation, Row, STRING_FIELD, Stamp, Timestamp, is_item,
 use cartwheel_ring::Key;
 
 use crate::expiry::{self, Estimate, Renewal};
-use crate::serve::{Lifetime, Stamped, Standing, Turn, Wanted};
+use crate::serve::{Lifetime, Number, Stamped, Standing, Turn, Wanted};
 
 /// Stamps the writes to one cart that are numbered together.
 pub(super) struct Stamper<'a> {
@@ -29,20 +29,27 @@ impl<'a> Stamper<'a> {
         turn: &Turn,
         key: &Key,
         copy: &'a Row,
-        mut writes: impl Iterator<Item = &'w Wanted>,
+        numbers: impl Iterator<Item = &'w Number> + Clone,
     ) -> Self {
         let partition = turn.partition_of(key);
         let owners = turn.view.ring().owners(partition);
         let mut others = owners.iter().filter(|it| **it != turn.me);
         let is_in_touch =
             owners.len() == 1 || others.any(|it| turn.peers.link(*it) == Standing::Prompt);
-        let renews = writes.any(|it| {
+        let awaits_a_replica = numbers.clone().all(|it| it.w > 1);
+        let renews = numbers.flat_map(|it| &it.writes).any(|it| {
             it.occasion
                 .iter()
                 .any(|it| matches!(it.lifetime, Lifetime::Blind(_)))
         });
-        let is_lone =
-            expiry::has_a_lone_clock(turn.me, turn.agreement, turn.view, turn.peers, turn.now);
+        let is_lone = expiry::has_a_lone_clock(
+            turn.me,
+            turn.agreement,
+            turn.view,
+            turn.peers,
+            turn.now,
+            awaits_a_replica,
+        );
         Self {
             copy,
             now: turn.time(),

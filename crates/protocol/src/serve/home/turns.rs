@@ -7,6 +7,9 @@
 //!
 //! A turn ends only once the home has merged its delta, which may have to wait for the device, or for a [second owner](super::seconding).
 //!
+//! A delta that is to get a trace has had a [witness's step](super::numbering) before it joins the line. If it then has to wait, a
+//! machine that is put back to a snapshot could give it the trace of another. So it takes a second step at its turn, and the line waits.
+//!
 //! A hold lapses if its entry is slow. That breaks no turn: the edit joins the line again, is judged like any other, and is given
 //! longer the next time. A line may be of any length, since a connection has only one job in it.
 
@@ -18,6 +21,7 @@ use cartwheel_disk::Urgency;
 use cartwheel_ring::{Key, NodeId, Partition};
 
 use super::offers::Asker;
+use super::write::takes_a_trace;
 use super::{Numbering, Saving};
 use crate::expiry::shown_expiries;
 use crate::message::Id;
@@ -42,6 +46,14 @@ pub(in crate::serve) enum Step {
     Save(Box<Save>),
 }
 
+/// A request in a line, or one whose turn has just come.
+pub(in crate::serve) struct Waiting {
+    pub asker: Asker,
+    pub step: Step,
+    /// It has been left waiting. Once its turn has come, this is said only of a delta that needs a second step for that.
+    pub is_stale: bool,
+}
+
 #[derive(Default)]
 pub(in crate::serve) struct Turns {
     /// Only keys that are held or waited for.
@@ -55,9 +67,13 @@ pub(in crate::serve) struct Turns {
 #[derive(Default)]
 struct Line {
     holder: Option<Holder>,
-    edits: VecDeque<(Asker, Step)>,
+    edits: VecDeque<Waiting>,
     /// The deltas that claim nothing.
-    others: Vec<(Asker, Step)>,
+    others: Vec<Waiting>,
+    /// The deltas that are taking their second step.
+    stepping: Vec<Asker>,
+    /// Those were others. More may have come meanwhile, and must not keep every edit waiting.
+    is_edit_next: bool,
     /// While the first edit waits for the row to be read from the device.
     cold: Option<store::Hold>,
     /// When it was last found to be waiting for a second owner.
@@ -116,6 +132,17 @@ impl Step {
     }
 }
 
+impl Waiting {
+    fn new(asker: Asker, step: Step) -> Self {
+        let is_stale = false;
+        Self {
+            asker,
+            step,
+            is_stale,
+        }
+    }
+}
+
 impl Turns {
     /// Gives the request back if it can go on at once.
     pub fn admit(
@@ -137,7 +164,7 @@ impl Turns {
                 Some(line) if matches!(step, Step::Save(_)) => {
                     self.waiting += 1;
                     self.due.push(step.key().clone());
-                    line.others.push((asker, step));
+                    line.others.push(Waiting::new(asker, step));
                     None
                 }
                 _ => Some(step),
@@ -160,7 +187,7 @@ impl Turns {
             return Some(step.out_of_turn(turn));
         }
         self.waiting += 1;
-        line.edits.push_back((asker, step));
+        line.edits.push_back(Waiting::new(asker, step));
         None
     }
 
@@ -184,15 +211,17 @@ impl Turns {
             let was_held = (line.holder)
                 .take_if(|it| is_over(turn, key, it.asker.0))
                 .is_some();
-            let mut stays = |&((entry, tag), _): &(Asker, Step)| {
+            let was_held = was_held || !line.stepping.is_empty();
+            let mut stays = |(entry, tag): Asker| {
                 let stays = !is_over(turn, key, entry);
                 if !stays {
                     turn.peers.reply(entry, tag, Reply::NotTheKeeper);
                 }
                 stays
             };
-            line.edits.retain(&mut stays);
-            line.others.retain(stays);
+            line.stepping.retain(|it| stays(*it));
+            line.edits.retain(|it| stays(it.asker));
+            line.others.retain(|it| stays(it.asker));
             self.waiting -= waited - line.len();
             if was_held || line.len() < waited {
                 self.due.push(key.clone());
@@ -204,9 +233,16 @@ impl Turns {
     pub fn withdraw(&mut self, asker: Asker) {
         for line in self.lines.values_mut() {
             let waited = line.edits.len();
-            line.edits.retain(|(it, _)| *it != asker);
+            line.edits.retain(|it| it.asker != asker);
             self.waiting -= waited - line.edits.len();
         }
+    }
+
+    /// Says whether a delta that has had its second step may go on. Otherwise it has been turned back meanwhile.
+    pub fn end_step(&mut self, asker: Asker, key: &Key) -> bool {
+        self.due.push(key.clone());
+        (self.lines.get_mut(key))
+            .is_some_and(|line| line.stepping.extract_if(.., |it| *it == asker).count() > 0)
     }
 
     /// The edit has come to no change.
@@ -225,7 +261,7 @@ impl Turns {
         numbering: &Numbering,
         saving: &Saving,
         replica: &Replica,
-    ) -> Vec<(Asker, Step)> {
+    ) -> Vec<Waiting> {
         let mut due = std::mem::take(&mut self.due);
         if self.wake.is_due(turn.now, false) {
             due = self.lines.keys().cloned().collect();
@@ -237,12 +273,15 @@ impl Turns {
             let Some(line) = self.lines.get_mut(&key) else {
                 continue;
             };
-            let waited = line.len();
-            let look_again = (line.held_until(turn, numbering))
+            let (waited, first) = (line.len(), next.len());
+            line.stepping.retain(|it| numbering.is_working_on(*it));
+            let look_again = (line.stepping.first().map(|_| turn.now))
+                .or_else(|| line.held_until(turn, numbering))
                 .or_else(|| line.await_second(turn.now, saving.has_unseconded(&key)))
                 .or_else(|| line.advance(turn, &key, replica.unmerged_since(&key), &mut next));
             self.waiting -= waited - line.len();
-            match look_again {
+            line.note_waits(turn, &mut next[first..]);
+            match look_again.or(line.stepping.first().map(|_| turn.now)) {
                 Some(at) => self.wake.by(at),
                 None if line.len() == 0 => _ = self.lines.remove(&key),
                 None => self.due.push(key),
@@ -267,6 +306,22 @@ impl Line {
         self.edits.len() + self.others.len()
     }
 
+    /// Those that are left will have waited. Of those that have just `gone`, it keeps the ones that need a second step.
+    fn note_waits(&mut self, turn: &mut Turn, gone: &mut [Waiting]) {
+        let is_new = |it: &&mut Waiting| !it.is_stale;
+        let edits = self.edits.iter_mut().rev().take_while(is_new);
+        let others = self.others.iter_mut().rev().take_while(is_new);
+        edits.chain(others).for_each(|it| it.is_stale = true);
+        for it in gone {
+            it.is_stale =
+                it.is_stale && matches!(&it.step, Step::Save(it) if takes_a_trace(turn, it));
+            if it.is_stale {
+                self.stepping.push(it.asker);
+                self.is_edit_next = !it.step.is_edit();
+            }
+        }
+    }
+
     /// Says when to look again, or lets the hold lapse.
     fn held_until(&mut self, turn: &mut Turn, numbering: &Numbering) -> Option<Time> {
         let (holder, now) = (self.holder.as_mut()?, turn.now);
@@ -281,15 +336,17 @@ impl Line {
         let (slow, _) = self.holder.take()?.asker;
         turn.counters.holds_lapsed += u64::from(self.len() > 0);
         // However many edits it has in line, the others wait for it once.
-        (self.edits.make_contiguous()).sort_by_key(|((entry, _), _)| *entry == slow);
+        let edits = self.edits.make_contiguous();
+        edits.iter_mut().for_each(|it| it.is_stale = true);
+        edits.sort_by_key(|it| it.asker.0 == slow);
         None
     }
 
     /// Says when to look again. The deltas age meanwhile, since it is their own owners that they wait for.
     fn await_second(&mut self, now: Time, is_awaited: bool) -> Option<Time> {
         if let Some(at) = self.unseconded_at {
-            for (_, step) in self.edits.iter_mut().chain(&mut self.others) {
-                if let Step::Save(save) = step {
+            for it in self.edits.iter_mut().chain(&mut self.others) {
+                if let Step::Save(save) = &mut it.step {
                     save.waited = save.waited.saturating_add(now - at);
                 }
             }
@@ -304,30 +361,35 @@ impl Line {
         turn: &mut Turn,
         key: &Key,
         unmerged_since: Option<Time>,
-        next: &mut Vec<(Asker, Step)>,
+        next: &mut Vec<Waiting>,
     ) -> Option<Time> {
         if unmerged_since.is_some_and(|since| turn.now - since < TURNS_PATIENCE) {
             return Some(turn.now);
         }
-        if !self.others.is_empty() {
+        self.is_edit_next &= !self.edits.is_empty();
+        if !self.others.is_empty() && !self.is_edit_next {
             next.append(&mut self.others);
             return None;
         }
-        while let Some(((entry, tag), _)) =
-            (self.edits).pop_front_if(|((entry, _), _)| turn.peers.link(*entry) == Standing::Silent)
+        while let Some(Waiting { asker, .. }) =
+            (self.edits).pop_front_if(|it| turn.peers.link(it.asker.0) == Standing::Silent)
         {
-            turn.peers.reply(entry, tag, Reply::Unable);
+            turn.peers.reply(asker.0, asker.1, Reply::Unable);
         }
 
-        let claim = (self.edits.front()?.1.claim()).expect("only edits are in line");
+        let claim = (self.edits.front()?.step.claim()).expect("only edits are in line");
         let (job, holds) = (claim.job, claim.times_overtaken);
         let cold = (self.cold).get_or_insert_with(|| store::Hold::new(Urgency::Client));
         let newer = turn.attempt(cold, |turn| compare_copy(turn, key, claim));
         if newer.is_err() && turn.store.is_open() && !turn.store.is_slow(turn.now) {
             return Some(turn.now);
         }
-        self.cold = None;
-        let (asker @ (entry, tag), step) = self.edits.pop_front()?;
+        (self.cold, self.is_edit_next) = (None, false);
+        let Waiting {
+            asker: asker @ (entry, tag),
+            step,
+            is_stale,
+        } = self.edits.pop_front()?;
         // A copy that lacks the last turn's delta is no measure.
         let newer = unmerged_since.map_or(newer, |_| Err(StoreUnavailable));
         let copy = newer.as_ref().ok().map(|(digest, _)| *digest);
@@ -352,7 +414,11 @@ impl Line {
             patience: FIRST_HOLD * (u32::from(holds.min(MOST_HOLDS - 1)) + 1),
             began: turn.now,
         });
-        next.extend(step.map(|step| (asker, step)));
+        next.extend(step.map(|step| Waiting {
+            asker,
+            step,
+            is_stale,
+        }));
         self.holder.is_some().then_some(turn.now)
     }
 }

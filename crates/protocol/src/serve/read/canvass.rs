@@ -157,6 +157,10 @@ impl Canvass {
             return Verdict::Wait;
         }
         self.poll.follow_holders(turn);
+        // A lifetime counts from these clocks, and is for lines that a slow read may find only now.
+        if self.manner.evidence == Evidence::Clocks && turn.now - self.began > 2 * LATE_ANSWER {
+            self.witnessed(turn, turn.me, turn.witness(Evidence::Clocks));
+        }
         let mut tally = Tally {
             lacks_backing: support.backing != Backing::Enough,
             owners_are_most: support.owners_are_most,
@@ -347,6 +351,7 @@ impl Canvass {
                 && self.poll.voters().count() < owners,
             evidence: self.manner.evidence,
             own_clock: turn.own_clock(),
+            estimate: (self.manner.evidence == Evidence::Clocks).then(|| turn.time().time),
             agreed_before: self.agreed_before,
             horizon: self.horizon().unwrap_or_default(),
             is_followed: turn.store.feed.wants(false),
@@ -362,6 +367,8 @@ pub(crate) struct Footing {
     missed_a_holder: bool,
     pub evidence: Evidence,
     own_clock: Timestamp,
+    /// The node's best guess at the time, if the read has asked for clocks.
+    estimate: Option<Timestamp>,
     agreed_before: Timestamp,
     horizon: Timestamp,
     is_followed: bool,
@@ -369,6 +376,14 @@ pub(crate) struct Footing {
 }
 
 impl Footing {
+    /// Whether a deadline has passed by this node's clock, and the read has sought a second one in vain.
+    pub fn lacks_a_clock(self, found: &Found) -> bool {
+        let estimate = self.estimate.filter(|_| found.moment.clocks.is_none());
+        estimate.is_some_and(|it| {
+            expiry::expires_between(&found.decoded, self.agreed_before, it.min(self.own_clock))
+        })
+    }
+
     /// What is to be done about the deadline, if any, in what a read has found. It has the `copies` only if they differ.
     pub fn judge(self, found: &Found, copies: &[Row]) -> expiry::Verdict {
         expiry::judge(&Findings {
