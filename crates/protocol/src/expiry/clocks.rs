@@ -6,7 +6,7 @@ use cartwheel_causal::Timestamp;
 use cartwheel_ring::{Member, Members, NodeId};
 use smallvec::SmallVec;
 
-use super::offsets::{LONGEST_STEP, SLOWEST_PONG};
+use super::offsets::{LIFE, LONGEST_STEP};
 use super::{Clocks, Estimate, Offsets};
 use crate::Time;
 use crate::membership::View;
@@ -95,7 +95,7 @@ impl Agreement {
 
     /// Whether no other machine has borne out the time since this node started, and none has told it lately.
     pub fn is_unchecked(&self, now: Time) -> bool {
-        !self.has_been_sure && !self.offsets.has_any(now)
+        !self.has_been_sure && self.last_heard.is_none_or(|(.., at)| now - at >= LIFE)
     }
 
     pub fn last_heard_at(&self) -> Time {
@@ -135,12 +135,7 @@ impl Agreement {
             self.update(clocks);
             self.last_sure.get_or_insert((self.time, now, real_now));
         }
-        // Once it has been sure, it can count on from then.
-        let slowest = match self.has_been_sure {
-            true => SLOWEST_PONG,
-            false => Duration::MAX,
-        };
-        (self.offsets).heard(own, theirs, sent, (needed, slowest), now);
+        self.offsets.heard(own, theirs, sent, needed, now);
         let estimate = self.offsets.estimate(own.1, now);
         if estimate.is_sure {
             self.last_sure = Some((estimate.time, now, real_now));
@@ -157,14 +152,14 @@ mod tests {
     #[test]
     fn a_slow_pong_does_not_bear_out_a_clock_that_a_quick_one_shows_to_be_behind() {
         let machine = |name| Machine([NodeId::of(name); 2]);
-        let (at, terms) = (|it| Time::default() + millis(it), (2, SLOWEST_PONG));
+        let at = |it| Time::default() + millis(it);
         for (own_error, others_error) in [(63, 0), (0, 5000)] {
             let (mut offsets, truly) = (Offsets::default(), |it| Timestamp(1_000_000 + it));
             let own = |now| truly(now - own_error);
             for (name, sent, now, error) in [("c", 1000, 1113, 0), ("b", 1200, 1213, others_error)]
             {
                 let theirs = (machine(name), truly(sent + 6 + error));
-                offsets.heard((machine("a"), own(now)), theirs, at(sent), terms, at(now));
+                offsets.heard((machine("a"), own(now)), theirs, at(sent), 2, at(now));
             }
             let time = offsets.estimate(own(1250), at(1250)).time;
             assert!((truly(1250)..=truly(1257)).contains(&time), "{time:?}");

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cartwheel_causal::Timestamp;
+use cartwheel_expiry::SKEW;
 use smallvec::SmallVec;
 
 use super::{Machine, WallClock};
@@ -12,20 +13,20 @@ use crate::time::millis;
 /// With its own clock, two others outvote a wrong one. A third is there in case one has just gone.
 const MACHINES_KEPT: usize = 3;
 pub(super) const LIFE: Duration = millis(10_000);
-/// A pong that took longer says too little, unless the node has nothing better to go by.
-pub(super) const SLOWEST_PONG: Duration = millis(500);
+/// A pong that took longer says only how far behind this node's clock can be.
+const SLOWEST_PONG: Duration = millis(500);
 /// A node that has had no event for this long has been paused.
 pub(super) const LONGEST_STEP: Duration = millis(200);
 /// Clocks that differ by no more than so many milliseconds are alike.
 const ALIKE: i64 = 3;
-/// A clock that is behind by no more than so many milliseconds is right.
-const SKEW: i64 = cartwheel_expiry::SKEW.as_millis() as i64;
 
 /// How far the clocks of the machines that were heard last are ahead of this node's.
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Offsets {
     /// The latest is last.
     heard: SmallVec<[Offset; MACHINES_KEPT]>,
+    /// The same, however slow their pongs were.
+    last: SmallVec<[Offset; MACHINES_KEPT]>,
     /// There is no other machine to ask.
     is_alone: bool,
     /// Pings are timed by a clock that stands still in a pause. So those that were sent by the end of one say nothing.
@@ -50,32 +51,45 @@ pub(crate) struct Estimate {
 }
 
 impl Offsets {
-    /// Takes in the answer to a ping that was `sent` then. One of its own tells only how many clocks are `needed`,
-    /// and so does one that took longer than the `slowest`.
+    /// Takes in the answer to a ping that was `sent` then. One of its own tells only how many clocks are `needed`.
     pub fn heard(
         &mut self,
         own: (Machine, Timestamp),
         (machine, clock): (Machine, Timestamp),
         sent: Time,
-        (needed, slowest): (usize, Duration),
+        needed: usize,
         now: Time,
     ) {
         self.is_alone = needed == 1;
         let took = now - sent;
-        if machine == own.0 || took > slowest || sent <= self.doubted {
+        if machine == own.0 || sent <= self.doubted {
             return;
         }
-        self.heard.retain(|it| it.machine != machine);
-        if self.heard.len() == MACHINES_KEPT {
-            self.heard.remove(0);
-        }
         let at_least = clock.0.wrapping_sub(own.1.0).cast_signed();
-        self.heard.push(Offset {
+        let offset = Offset {
             machine,
             at_least,
             at_most: at_least.saturating_add(took.as_millis() as i64 + 1),
             heard: now,
-        });
+        };
+        let if_quick = (took <= SLOWEST_PONG).then_some(&mut self.heard);
+        for offsets in if_quick.into_iter().chain([&mut self.last]) {
+            offsets.retain(|it| it.machine != machine);
+            if offsets.len() == MACHINES_KEPT {
+                offsets.remove(0);
+            }
+            offsets.push(offset);
+        }
+    }
+
+    /// A time that is not behind by more than right clocks differ. If this node's own is wrong, all the others are right.
+    ///
+    /// It is ahead by as long as the quickest ping was on its way, since a slow pong fits a slow clock too.
+    pub fn ceiling(&self, own: Timestamp) -> Timestamp {
+        let others = self.last.iter().filter(|_| !self.is_alone);
+        let most_behind = others.map(|it| it.at_most).min().unwrap_or(0);
+        let doubt = most_behind.saturating_sub(SKEW.as_millis() as i64).max(0);
+        Timestamp(own.0.saturating_add_signed(doubt))
     }
 
     /// Forgets them if this node's clock has been set, or has run on while its machine was suspended.
@@ -85,6 +99,7 @@ impl Offsets {
             new.reading.abs_diff(old.reading + passed) > millis(ALIKE as u64) + passed / 4;
         if has_stepped {
             self.heard.clear();
+            self.last.clear();
         }
         if has_stepped || passed > LONGEST_STEP {
             self.doubt(now);
@@ -96,10 +111,6 @@ impl Offsets {
         self.doubted = now;
     }
 
-    pub fn has_any(&self, now: Time) -> bool {
-        self.heard.iter().any(|it| now - it.heard < LIFE)
-    }
-
     pub fn estimate(&self, own: Timestamp, now: Time) -> Estimate {
         let recent = || (self.heard.iter()).filter(|it| !self.is_alone && now - it.heard < LIFE);
         // A slow pong fits many clocks. It bears this one out only if it does not also fit another that is surely ahead.
@@ -109,10 +120,7 @@ impl Offsets {
             })
         };
         if recent().any(|it| it.at_least <= ALIKE && it.at_most >= -ALIKE && !fits_a_later(it)) {
-            // If all were slow, they fit a clock that is behind as well. An early stamp can lose a line, and a late one cannot.
-            let most_behind = recent().map(|it| it.at_most).min().unwrap_or(0);
-            let doubt = most_behind.saturating_sub(SKEW).max(0);
-            let (time, is_sure) = (Timestamp(own.0.saturating_add_signed(doubt)), true);
+            let (time, is_sure) = (own, true);
             return Estimate { time, is_sure };
         }
         let mut offsets = SmallVec::<[i64; 4]>::from_iter(recent().map(|it| it.at_most).chain([0]));

@@ -135,7 +135,7 @@ fn after_a_late_add_to_one_node(fault: impl Fn(&mut Cluster)) -> String {
     cluster.shows(B, &key)
 }
 
-fn slow_down_pongs(cluster: &mut Cluster, by: u64) {
+fn slow_down_pongs(cluster: &mut Cluster, by: u64) -> usize {
     let others = Vec::from_iter(cluster.hosts().filter(|it| *it != A));
     let delay = millis(by);
     cluster.slow_link(
@@ -145,14 +145,18 @@ fn slow_down_pongs(cluster: &mut Cluster, by: u64) {
             delay,
             ..SlowLink::default()
         },
-    );
+    )
 }
 
 #[test]
 fn a_late_add_to_one_node_stays_although_every_pong_is_as_slow_as_its_clock() {
     let shown = after_a_late_add_to_one_node(|cluster| {
-        slow_down_pongs(cluster, 300);
+        let slowness = slow_down_pongs(cluster, 300);
         cluster.set_wall_clock(A, -250);
+        cluster.run_for(millis(8500));
+        // The add's witness is prompt again.
+        cluster.hold(|item| item.to == A && item.is(Kind::Pong));
+        cluster.mend_link(slowness);
     });
     assert_eq!(shown, "1 pen");
 }
@@ -170,7 +174,6 @@ fn so_it_does_on_a_node_that_has_had_only_very_slow_pongs_since_it_started() {
 #[test]
 fn so_it_does_on_a_node_that_is_in_reach_of_others_and_has_had_no_pong() {
     let shown = after_a_late_add_to_one_node(|cluster| {
-        cluster.run_for(millis(8900));
         cluster.hold(|item| item.to == A && item.is(Kind::Pong));
         cluster.set_wall_clock(A, -5000);
         cluster.restart(A);

@@ -3,7 +3,7 @@
 use cartwheel_checker::{Read, Write};
 use cartwheel_protocol::Kind;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, SlowLink, add, cart, expire, millis, seconds};
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, expire, millis, seconds};
 
 use crate::{cart_bound_for, neighbours, nine};
 
@@ -354,14 +354,7 @@ fn a_cover_that_hears_no_other_clock_says_so_once_a_deadline_has_passed_by_its_o
         cluster.save(a, &key, expire(read, Some(seconds(lifetime))));
         cluster.crash(b);
         cluster.run_for(millis(5700));
-        let delay = seconds(2);
-        cluster.slow_links_of(
-            &[a],
-            SlowLink {
-                delay,
-                ..SlowLink::default()
-            },
-        );
+        cluster.hold(move |item| item.to == a && (item.answers_read() || item.is(Kind::Pong)));
         cluster.run_for(millis(400));
         let read = cluster.submit_timed_read(
             a,

@@ -50,9 +50,14 @@ impl<'a> Stamper<'a> {
             turn.now,
             awaits_a_replica,
         );
+        let mut now = turn.time();
+        // No confirmation will correct its stamp. One that is too early can lose a line, and one that is too late cannot.
+        if !awaits_a_replica {
+            now.time = (turn.agreement.offsets.ceiling(turn.own_clock())).max(now.time);
+        }
         Self {
             copy,
-            now: turn.time(),
+            now,
             lone_birth: is_lone.then(|| expiry::lone_birth(turn.run, turn.agreement)),
             may_lack_the_cart: !(is_in_touch && turn.votes_in(partition) && turn.has_disk())
                 || turn.store.is_slow(turn.now),
