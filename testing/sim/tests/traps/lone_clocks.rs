@@ -177,6 +177,8 @@ fn so_it_does_on_a_node_that_is_in_reach_of_others_and_has_had_no_pong() {
         cluster.hold(|item| item.to == A && item.is(Kind::Pong));
         cluster.set_wall_clock(A, -5000);
         cluster.restart(A);
+        cluster.run_for(millis(8900));
+        cluster.save(A, &cart("other"), add("hat", 1));
     });
     assert_eq!(shown, "1 pen");
 }

@@ -352,10 +352,14 @@ fn a_cover_that_hears_no_other_clock_says_so_once_a_deadline_has_passed_by_its_o
         let (mut cluster, [a, b, _]) = paired(&key);
         let read = cluster.read_time(a, &key);
         cluster.save(a, &key, expire(read, Some(seconds(lifetime))));
+        let saved = cluster.now();
         cluster.crash(b);
-        cluster.run_for(millis(5700));
+        while cluster.now() - saved < millis(5850) {
+            cluster.read(a, &key);
+            cluster.run_for(millis(20));
+        }
         cluster.hold(move |item| item.to == a && (item.answers_read() || item.is(Kind::Pong)));
-        cluster.run_for(millis(400));
+        cluster.run_for(millis(150));
         let read = cluster.submit_timed_read(
             a,
             &key,
