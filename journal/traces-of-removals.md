@@ -104,10 +104,19 @@ With one node in each data center the witness is in another, and a removal takes
 
 All four were rejected on paper.
 
-## What is left
+## A removal that waits in line
 
-A Redis edit that has had its step may still wait for its turn. If a memory snapshot is taken just then, and the edit is turned back only after the revert, the next in line can get the trace that it had in the lost past. That one's read must be of the home's very copy. That is reasoned, and has no test.
-To close it, an edit would take its step while it holds the key, as one that needs dots does.
+A delta that had had its step could still wait for its turn: behind an edit, or a renewal that awaits its second owner. A snapshot of that moment gave its trace to another removal in the lost past, and to this one after the revert. That was first reasoned for edits only. The story that shows it has a removal with a context, which is no edit.
+
+So a delta that needs a trace, and has been left waiting, takes a second step at its turn while the line waits. One that meets no other pays nothing. Nor does an edit that was overtaken, since it comes back while it holds the key. After a batch of such removals an edit goes first, or a stream of them would starve it.
+
+| Option, on paper | Why not |
+|---|---|
+| An actor of its own for such a trace | 11 bytes for good each time, on just the hot carts, and its traces are in no sequence |
+| Every removal takes its only step at its turn | Each would hold its key for a round trip, even with nobody in line before it |
+| The delta stays in line, and is marked fresh by a step | A cold row or a further merge makes it stale again, so nothing bounds the steps |
+
+The test is `nor_does_one_whose_snapshot_has_a_removal_that_waits_for_its_turn`.
 
 ## Other ideas
 

@@ -321,8 +321,8 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [A large cluster did not settle across a link that stayed full](upkeep-keeps-a-link-full.md) (fixed in part): hints were put off for ever, pings bred, and upkeep ignored the link.
 - [A line outlived the deadline that came with it](a-line-outlives-its-own-deadline.md): addenda went to the wrong deadlines, which could also lose a line.
 - [An empty slot hid a deleted cart that had moved in](an-empty-slot-hides-a-delete.md): a move never ended, and one copy forgot a delete.
-- [Fresh seeds for renewals find wrong answers](fresh-renewal-seeds.md) (open, but for the first seed): 3 of 515, of which one is probably the checker's.
-- [A slow pong bore out a slow clock](slow-pong-bears-out-a-clock.md) (fixed in part): an add just after a deadline expired with it.
+- [Fresh seeds for renewals find wrong answers](fresh-renewal-seeds.md): 3 of 515, of which one was the checker's.
+- [A slow pong bore out a slow clock](slow-pong-bears-out-a-clock.md): an add just after a deadline expired with it.
 
 ## Bounds
 

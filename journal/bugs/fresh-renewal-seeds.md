@@ -1,11 +1,11 @@
 ---
 topic: Hangs, crashes and refusals
-summary: "3 of 515, of which one is probably the checker's."
+summary: "3 of 515, of which one was the checker's."
 ---
 
 # Fresh seeds for renewals find wrong answers
 
-*2027-01-10. Status: open, but for the first seed. The other causes are read from traces.*
+*2027-01-10. Status: fixed.*
 
 CI searches 400 seeds of renewals across cuts, and each wrong answer in those has been mended as it came. So they say little about how often one happens. We tried the seeds that follow them, from 4000000000400.
 
@@ -26,14 +26,17 @@ That is [fixed](../second-rounds.md#a-receipt-on-two-of-six-owners): the context
 
 ## 4000000000553: a read shows a cart just past its deadline
 
-The links of `c1` take 1.8 s each way. It answers a read in 0.7 s, as not degraded, and so presumably under its lease. It has no other machine's clock, and shows a cart whose deadline passed 0.4 s before the read began.
-The read should say that it is degraded, or wait for a clock.
+The links of `c1` take 1.8 s each way. It answers a read in 0.7 s, as not degraded, and shows a cart whose deadline passed 0.4 s before the read began.
 
-## 4000000000601: probably the checker
+We had put that down to its lease. In fact it was a [cover](../pairs.md), whose vote counts twice. Its own clock said that the deadline had passed, so it read again and sought a second clock. None came, and it went by the last time that two had agreed on.
+Such a read is now degraded, or refused if it is strict. It cannot hide the cart, since its own clock may be the wrong one. A cart whose deadline has not passed by that clock is shown as before.
 
-A read takes 8.8 s in a cut. A write with its context adds a line, with a lifetime of 3 s that counts from near the read's start. So the deadline had passed before the lines were made, and they stay, since expiry takes no later write.
-The checker expects a deadline to take every line that its write knew of. Either it should spare those, or such a lifetime should count from the read's end. This seed has no test.
+## 4000000000601: the checker, and a bug beside it
 
-## What to do next
+A read takes 8.8 s in a cut. A write with its context adds a line, with a lifetime of 3 s, and the lines are still there after the heal.
 
-Search a few thousand fresh seeds of every family, and report that rate beside the clean ones of CI.
+We had guessed that they stayed because the lifetime counted from the read's start. But a deadline takes every line that it saw, whenever that was made. This one was *void*: the other side had replaced two deadlines meanwhile, and so left a [flag and drops](../flags-and-drops.md) that it did not list. The manual says that such a deadline drops.
+The checker knew of no such case. It now excuses it, if a degraded write may have ended an earlier deadline beyond a cut that lasted until this one was saved.
+
+The wrong guess was a bug of its own. The read's node and a neighbour gave their clocks at once, and outvoted the owner that answered 8.8 s later. So the lifetime was over as it was given, and but for the flag would have taken a line that came 5 s after it.
+A read that has taken over 0.1 s now takes its node's clock anew. The test is `a_lifetime_counts_from_the_end_of_a_slow_read`.

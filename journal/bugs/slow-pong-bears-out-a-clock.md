@@ -5,7 +5,7 @@ summary: "an add just after a deadline expired with it."
 
 # A slow pong bore out a slow clock
 
-*2027-01-10. Status: fixed in part.*
+*2027-01-10. Status: fixed.*
 
 **How it showed.** Seed 4000000000391 at `8f1698b7`. An add came just after its cart's deadline, through a machine whose clock was 63 ms slow. It was stamped by that clock, and expired with the old cart. With W = 1, no other machine's confirmation corrected that.
 
@@ -15,4 +15,20 @@ summary: "an add just after a deadline expired with it."
 
 **Test.** `a_slow_pong_does_not_bear_out_a_clock_that_a_quick_one_shows_to_be_behind`.
 
-**What is left,** on paper. If the last pong of every other machine was slow, they still bear out a clock that is behind by less than they took, which is half a second at most. Always taking the upper bound would stamp every write late by a link's delay.
+## If every pong is slow
+
+That was first only reasoned. Three stories then lost an add with `w=1`:
+
+| The node's pongs | Its stamp was behind by | Fix |
+|---|---|---|
+| All took 300 ms, and its clock was 250 ms slow | 250 ms, since each pong fitted its clock | It stamps with a *ceiling*: the least upper bound that any machine's last pong gives, less the 20 ms by which right clocks may differ |
+| All had taken over 500 ms since it started | A pong's way back, since it kept no offset from such a one | The ceiling goes by pongs of any age and speed |
+| None had come, though other answers had | Any amount. It counted on a replica's confirmation, which such a write does not await | Its lines get a [lone birth](slow-clock-at-a-start.md) |
+
+The ceiling is never behind: if the node's own clock is wrong, every other is right. It is ahead by a ping's way out, so on slow links an add that came just in time outlives its cart. Only writes to one node pay that.
+
+**Wrong guess:** that the ceiling could be the node's estimate for every purpose. A confirmation carries its replica's estimate. A node that had been paused made all of its peer's pongs slow, and that peer then "corrected" a right stamp by 376 ms, in a second round. `a_hiccup_costs_no_actor_and_no_vote_even_with_a_member_down` caught it.
+
+The first story at first passed without the fix. Its witness was as slow as its pongs, so the home reviewed the add 300 ms later, when the deadline had passed even by its clock.
+
+**Tests.** `a_late_add_to_one_node_stays_although_every_pong_is_as_slow_as_its_clock`, and the two that follow it.
