@@ -101,7 +101,7 @@ impl Serve {
                 turn.peers.reply(from, tag, Reply::Present { has_moved_in })
             }
             Item::Request(tag, Request::Save(save)) => {
-                self.witness(turn, (from, tag), save, Bound::ForHome)
+                self.witness(turn, (from, tag), save, Bound::Home)
             }
             Item::Request(tag, Request::Sift { key, add, copy }) => {
                 let sifted = self.saving.sift(&key, add, &copy).map(Box::new);
@@ -111,7 +111,7 @@ impl Serve {
                 self.admit_as_keeper(turn, (from, tag), Step::Number(ask))
             }
             Item::Request(tag, Request::SaveInTurn(save)) => {
-                self.witness(turn, (from, tag), save, Bound::ForKeeper)
+                self.witness(turn, (from, tag), save, Bound::Keeper)
             }
             Item::Found(key, dots) => self.saving.note_found(turn, &key, &dots),
             Item::Earlier(key, dots) => self.saving.note_earlier(turn, &key, &dots),
@@ -171,9 +171,9 @@ impl Serve {
     fn admit_delta(&mut self, turn: &mut Turn, asker: (NodeId, Tag), mut it: Removal) {
         it.save.waited = it.save.waited.saturating_add(turn.now - it.came);
         match it.bound {
-            Bound::ForKeeper => self.admit_as_keeper(turn, asker, Step::Save(it.save)),
-            Bound::ForHome => self.admit(turn, asker, Step::Save(it.save)),
-            Bound::ForReplicas => {
+            Bound::Keeper => self.admit_as_keeper(turn, asker, Step::Save(it.save)),
+            Bound::Home => self.admit(turn, asker, Step::Save(it.save)),
+            Bound::Replicas => {
                 if self.turns.end_step(asker, &it.save.delta.parcel.key) {
                     self.saving.add(turn, asker, it.save)
                 }
@@ -249,7 +249,7 @@ impl Serve {
             for it in (self.turns).take_next(turn, &self.numbering, &self.saving, &self.replica) {
                 match it.step {
                     Step::Save(save) if it.is_stale => {
-                        self.witness(turn, it.asker, save, Bound::ForReplicas)
+                        self.witness(turn, it.asker, save, Bound::Replicas)
                     }
                     step => self.take_step(turn, it.asker, step),
                 }

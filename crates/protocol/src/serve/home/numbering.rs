@@ -71,11 +71,11 @@ pub(in crate::serve) struct Removal {
 /// Where a delta goes once it has had its step.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(in crate::serve) enum Bound {
-    ForHome,
+    Home,
     /// Its entry takes this node for the key's keeper.
-    ForKeeper,
+    Keeper,
     /// Its turn has come.
-    ForReplicas,
+    Replicas,
 }
 
 impl Numbering {
@@ -86,7 +86,7 @@ impl Numbering {
         asker @ (entry, _): Asker,
         removal: Removal,
     ) -> Option<Removal> {
-        let has_waited = removal.bound == Bound::ForReplicas;
+        let has_waited = removal.bound == Bound::Replicas;
         if (entry == turn.me && !has_waited && self.offers.has_new_dots(asker))
             || !takes_a_trace(turn, &removal.save)
         {
