@@ -58,7 +58,9 @@ pub(crate) fn check_answers(
             };
             (texts.iter()).any(|it| it.field == field && it.start < add.end && !is_gone(it))
         };
-        if matches!(&write.changes[..], [Change::Add(item, _)] if may_hold_text(item)) {
+        // `CART.WRITE` is refused whole for any one of its adds. Only a lone add can get nil.
+        let meets_text = |it: &Change| matches!(it, Change::Add(item, _) if may_hold_text(item));
+        if write.changes.iter().any(meets_text) {
             continue;
         }
         if add.got_nil && races_with_a_removal(add, write, operations) {

@@ -109,6 +109,17 @@ fn an_add_is_refused_for_text_only_where_there_was_some() {
     assert_eq!(s.with(refuse), []);
 }
 
+#[test]
+fn several_adds_are_refused_for_text_only_where_one_of_them_meets_some() {
+    let adds = [add("mug", 1), add("cup", 1)];
+    let refuse = |s: &mut Script| _ = s.send(None, &adds, Outcome::NotANumber);
+    let mut s = cart();
+    s.blind(assign("pen", "blue"));
+    assert_eq!(s.with(refuse), [WronglyRefused]);
+    s.blind(assign("cup", "blue"));
+    assert_eq!(s.with(refuse), []);
+}
+
 /// One of Redis's own commands, so long after all that went before.
 fn stock(s: &mut Script, pause: Time, change: Change, outcome: Outcome) -> &mut Operation {
     let start = s.history.operations.last().map_or(0, |it| it.end) + pause;
