@@ -20,7 +20,7 @@ pub enum Evidence {
 }
 
 /// What the clocks of several machines said during one read. Of three, both times are the middle one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Clocks {
     /// Two clocks had reached it, so it had truly come when the read ended. It is safe to judge a deadline by.
     pub earliest: Timestamp,

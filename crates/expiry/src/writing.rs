@@ -5,6 +5,7 @@ use std::sync::Arc;
 use cartwheel_causal::{
     Allocation, CannotLower, Change, Context, Dot, Lowering, Plan, Row, Sign, Stamp, Timestamp,
 };
+use serde::{Deserialize, Serialize};
 
 use super::footing::{Footing, Given};
 use super::records::{
@@ -18,7 +19,7 @@ use super::timeline::{Timeline, just_after};
 use super::{Calm, Clocks, Deadline};
 
 /// When a read was made, and what it knew of the cart's past. A write with that read's context goes by it.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Moment {
     /// The time, if the read asked for it and reached the clocks of two machines.
     pub clocks: Option<Clocks>,
@@ -72,6 +73,19 @@ impl Moment {
             next_end: Some(calm.next_end),
             deferred: Some((row.clone(), false)),
             ..Self::default()
+        }
+    }
+
+    /// Lets go of `row`, if it is deferred on that, for a message that has the row already.
+    pub fn detach(&mut self, row: &Arc<Row>) -> Option<bool> {
+        let deferred = self.deferred.take_if(|(it, _)| Arc::ptr_eq(it, row));
+        deferred.map(|(_, lists_traces)| lists_traces)
+    }
+
+    /// Undoes [`Self::detach`], given what that returned.
+    pub fn attach(&mut self, row: &Arc<Row>, detached: Option<bool>) {
+        if let Some(lists_traces) = detached {
+            self.deferred = Some((row.clone(), lists_traces));
         }
     }
 

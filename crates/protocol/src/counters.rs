@@ -24,6 +24,8 @@ counters! {
     degraded_reads,
     /// Reads, or convoys of them, that one owner answered alone under a lease
     leased_reads,
+    /// Reads of a cart that many nodes read, which another node made for this one
+    relayed_reads,
     /// Leases that this node granted afresh, so that their holders had to sync with it
     lease_epochs,
     /// Leases that this node revoked, because a write was waiting for their holder

@@ -122,6 +122,9 @@ impl Kind {
             | Self::AskTime
             | Self::Time
             | Self::Pass
+            | Self::Crowded
+            | Self::Proxy
+            | Self::Relayed
             | Self::Quorums
             | Self::HandOver
             | Self::HandedOver

@@ -634,8 +634,8 @@ impl Node {
         }
         let local = &mut self.local;
         if let Body::Serve(item) = body {
-            if let Some((tag, reply)) = self.serve.receive(&mut local.turn(), from.node, item) {
-                self.coordinator.receive(local, from.node, tag, reply);
+            if let Some(item) = self.serve.receive(&mut local.turn(), from.node, item) {
+                self.coordinator.receive(local, from.node, item);
             }
             return;
         }

@@ -14,6 +14,8 @@ mod leased_read;
 mod looking;
 mod readers;
 mod recount;
+mod relayed;
+mod relaying;
 mod renewing;
 mod repairs;
 mod size_check;
@@ -33,6 +35,8 @@ use self::hold::Holding;
 use self::looking::Looks;
 use self::readers::{Asker, Readers};
 use self::recount::Recounts;
+use self::relayed::RelayedReads;
+use self::relaying::Relaying;
 use self::size_check::SizeChecks;
 use self::unheard::Unheard;
 use self::writers::{WriteConvoys, Writer};
@@ -41,7 +45,7 @@ use crate::local::Local;
 use crate::membership::Backing;
 use crate::message::Id;
 use crate::serve::quorum::Support;
-use crate::serve::{self, Due, Inspection, Listing, Tag, Wake};
+use crate::serve::{self, Due, Inspection, Item, Listing, Tag, Wake};
 use crate::{List, Map, Read, Reads, Reply, Request, Ticket, Time};
 
 /// Whether a request still needs its coordinator.
@@ -89,6 +93,8 @@ enum UnderWay {
 #[derive(Default)]
 struct Desk {
     reads: Ballots,
+    relayed: RelayedReads,
+    relaying: Relaying,
     write_convoys: WriteConvoys,
     busy_keys: BusyKeys,
     repairs: ReadRepairs,
@@ -197,6 +203,9 @@ impl Coordinator {
                 local.counters.leased_reads += 1;
                 return local.reply(ticket, Reply::Found(found.into()));
             }
+            Request::Read(read) if desk.relayed.is_for(local, &read) => {
+                desk.relayed.join(local, &mut desk.reads, ticket, *read)
+            }
             Request::Read(read) => desk.reads.join(Asker::Client(ticket), *read),
             Request::Write(write)
                 if write.only_holds
@@ -250,6 +259,7 @@ impl Coordinator {
 
     /// Sends the reads of a turn on their way. Says whether any has left.
     pub fn end_turn(&mut self, local: &mut Local) -> bool {
+        (self.desk.relaying).begin_reads(local, &mut self.desk.reads);
         let have_left = self.send_ballots(local);
         if have_left {
             self.start_convoys(local);
@@ -324,13 +334,25 @@ impl Coordinator {
         }
     }
 
-    pub fn receive(&mut self, local: &mut Local, from: NodeId, tag: Tag, reply: serve::Reply) {
-        if let serve::Reply::Sifted(row) = reply {
-            return (self.desk.recounts).take_sifted(local, tag.id, row.as_deref());
+    pub fn receive(&mut self, local: &mut Local, from: NodeId, item: Item) {
+        let desk = &mut self.desk;
+        match item {
+            Item::Crowded(key) => desk.relayed.note_crowded(local.now, key),
+            Item::Request(tag, serve::Request::Proxy(proxy)) => {
+                desk.relaying.ask(local, from, tag, *proxy)
+            }
+            Item::Reply(tag, serve::Reply::Sifted(row)) => {
+                desk.recounts.take_sifted(local, tag.id, row.as_deref())
+            }
+            Item::Reply(tag, reply) if desk.relayed.awaits(tag.id) => {
+                desk.hear_relay(local, tag.id, reply);
+                self.start_convoys(local);
+            }
+            Item::Reply(tag, reply) => self.with(local, tag.id, |request, local, desk| {
+                request.hear(local, desk, from, tag, reply)
+            }),
+            _ => unreachable!("no other is for the coordinator"),
         }
-        self.with(local, tag.id, |request, local, desk| {
-            request.hear(local, desk, from, tag, reply)
-        });
     }
 
     /// A peer has credit again for this request.
@@ -372,6 +394,7 @@ impl Coordinator {
     pub fn tick(&mut self, local: &mut Local) {
         let desk = &mut self.desk;
         desk.recounts.tick(local);
+        desk.relayed.tick(local, &mut desk.reads);
         desk.size_checks.tick(local, &mut desk.write_convoys);
         desk.looks.tick(local, &mut desk.write_convoys);
         desk.prepare_for_delayed_writes(local);
@@ -382,6 +405,7 @@ impl Coordinator {
 
     /// Ends the stalled requests that nobody waits for any more.
     pub fn abandon(&mut self, local: &mut Local, unwanted: Unwanted) {
+        self.desk.relayed.abandon(local, unwanted);
         self.under_way.retain(|_, request| {
             let progress = match request {
                 UnderWay::Ballot(it) => it.abandon(local, &mut self.desk, unwanted),
@@ -410,6 +434,8 @@ impl Coordinator {
             + desk.looks.waiting_writers()
             + desk.expiries.waiting_readers()
             + desk.reads.readers()
+            + desk.relayed.readers()
+            + desk.relaying.carts()
             + desk.write_convoys.passengers()
     }
 }
@@ -431,6 +457,8 @@ impl Desk {
     fn take_own_reply(&mut self, local: &mut Local, ticket: Ticket, reply: Option<Reply>) {
         if self.recounts.awaits(ticket) {
             self.recounts.take_reply(local, ticket, reply);
+        } else if self.relaying.awaits(ticket) {
+            self.relaying.take_reply(local, ticket, reply);
         } else if self.looks.awaits(ticket) {
             (self.looks).take_reply(local, &mut self.write_convoys, ticket, reply);
         } else if self.finishers.awaits(ticket) {

@@ -101,6 +101,8 @@ pub(crate) enum Item {
     ShowState,
     /// "I have been put back to a memory snapshot, or may have been."
     Reverted(super::reverts::RevertSign),
+    /// "Read this cart through a [relay](super::relay)." Since level 13.
+    Crowded(Key),
 }
 
 /// The sender gives no more turns in a partition, and the writes that it gave any are saved.
@@ -148,6 +150,8 @@ pub(crate) enum Request {
     /// As the first two, from an entry that takes the receiver for the key's keeper.
     NumberInTurn(Number),
     SaveInTurn(Box<Save>),
+    /// Answered by [`Reply::Relayed`]. Since level 13.
+    Proxy(Box<super::Proxy>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -210,6 +214,7 @@ pub(crate) enum Reply {
     TooLate,
     Word(Word),
     Answers(Answers),
+    Relayed(super::Relayed),
 }
 
 /// How a write ended, as a home that offered it dots is told.

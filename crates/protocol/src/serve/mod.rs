@@ -11,6 +11,7 @@
 //! - [`home`] gives turns, numbers and saves.
 //! - [`replica`] stores and shows rows, and [`holdings`] knows and announces what it holds.
 
+mod crowds;
 mod errand;
 mod holdings;
 mod home;
@@ -23,6 +24,7 @@ mod outline;
 mod peers;
 mod poll;
 mod read;
+mod relay;
 mod replica;
 mod reverts;
 mod roster;
@@ -36,6 +38,8 @@ use std::time::Duration;
 
 use cartwheel_ring::{Key, NodeId};
 
+pub(crate) use self::crowds::Census;
+use self::crowds::Crowds;
 pub(crate) use self::errand::{Errand, Untaken};
 use self::holdings::Holdings;
 use self::home::{Bound, Handing, Numbering, Removal, Saving, Step, Turns};
@@ -50,6 +54,7 @@ pub(crate) use self::read::{
     Ballot, Canvass, Cause, Footing, Lack, Manner, Particulars, Pushed, Reading, Repair, Setback,
     Subject, of_cart, quorum,
 };
+pub(crate) use self::relay::{MOST_RELAYS, Order, Proxy, Relayed};
 use self::replica::Replica;
 pub(crate) use self::replica::Seat;
 use self::reverts::Reverts;
@@ -62,6 +67,7 @@ use crate::{Level, Time};
 /// The node as a home and as a replica.
 #[derive(Default)]
 pub(crate) struct Serve {
+    crowds: Crowds,
     turns: Turns,
     handing: Handing,
     numbering: Numbering,
@@ -85,10 +91,16 @@ pub(crate) struct Load {
 }
 
 impl Serve {
-    /// Gives the item back if it is for the entry.
-    pub fn receive(&mut self, turn: &mut Turn, from: NodeId, item: Item) -> Option<(Tag, Reply)> {
+    /// Gives the item back if it is for the coordinator.
+    pub fn receive(&mut self, turn: &mut Turn, from: NodeId, item: Item) -> Option<Item> {
         self.follow_disk(turn);
+        let item = self.crowds.receive(turn, from, item)?;
+        self.take(turn, from, item)
+    }
+
+    fn take(&mut self, turn: &mut Turn, from: NodeId, item: Item) -> Option<Item> {
         match item {
+            Item::Crowded(_) | Item::Request(_, Request::Proxy(_)) => return Some(item),
             Item::Request(tag, Request::Number(ask)) => {
                 self.admit(turn, (from, tag), Step::Number(ask))
             }
@@ -140,7 +152,7 @@ impl Serve {
                         (self.saving).hear(turn, from, tag, &Word::of(Places::only(0), news))
                     }
                     Reply::Present { .. } | Reply::Synced => {}
-                    reply => return Some((tag, reply)),
+                    reply => return Some(Item::Reply(tag, reply)),
                 }
             }
             Item::Free(id, partitions) => {
@@ -244,6 +256,9 @@ impl Serve {
     /// Does once what all the events of a turn can share.
     pub fn end_turn(&mut self, turn: &mut Turn) {
         self.follow_disk(turn);
+        for (from, item) in self.crowds.admit(turn.now) {
+            self.take(turn, from, item);
+        }
         // A delta is merged or parked as the node takes its own shipment, and this is called again after that.
         if !self.saving.has_arrivals() && turn.peers.is_quiet() {
             for it in (self.turns).take_next(turn, &self.numbering, &self.saving, &self.replica) {
@@ -298,12 +313,12 @@ impl Serve {
 
     /// Stops numbering. The entries must be able to tell, by the end of their sessions.
     pub fn forget_offers(&mut self) {
-        self.numbering = Numbering::default();
+        (self.crowds, self.numbering) = Default::default();
     }
 
     /// Stops saving. The entries must be able to tell, by the end of their sessions.
     pub fn forget_writes(&mut self) {
-        (self.turns, self.saving) = Default::default();
+        (self.crowds, self.turns, self.saving) = Default::default();
     }
 
     /// This node has found that it was put back to a memory snapshot.
@@ -330,6 +345,7 @@ impl Serve {
 
     pub fn is_busy(&self) -> bool {
         self.saving.len() > 0
+            || self.crowds.waiting() > 0
             || self.turns.waiting() > 0
             || self.numbering.waiting() > 0
             || self.replica.is_busy()
@@ -340,7 +356,7 @@ impl Serve {
             parked: self.replica.parked(),
             awaiting_witness: self.numbering.waiting() + self.replica.awaiting_time(),
             outstanding_keys: self.numbering.outstanding_keys(),
-            awaiting_turn: self.turns.waiting(),
+            awaiting_turn: self.turns.waiting() + self.crowds.waiting(),
             open_offers: self.numbering.open_offers(),
             being_saved: self.saving.len(),
             held_partitions: self.holdings.partitions(),

@@ -91,7 +91,7 @@ impl Peers {
     }
 
     /// Follows all who may hold the partition. Says whether a read that begins now will know of every short write in its reach.
-    pub(in crate::serve) fn follow_partition(&mut self, partition: Partition) -> bool {
+    pub fn follow_partition(&mut self, partition: Partition) -> bool {
         if self.following.scopes.is_empty() {
             return true;
         }

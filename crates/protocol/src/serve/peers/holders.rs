@@ -1,6 +1,7 @@
 //! Which members have said that they are holders, of which partitions.
 
 use cartwheel_ring::{NodeId, Partition};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::Map;
@@ -10,7 +11,7 @@ use crate::readiness::Readiness;
 use crate::serve::{Holding, Version, Vote, Voter};
 use crate::steps::Steps;
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Holder {
     pub node: NodeId,
     pub backer: Option<Voter>,
@@ -52,6 +53,18 @@ impl Holder {
     /// Whether these voters have all that it holds.
     pub fn is_covered_by(&self, voters: &[Voter]) -> bool {
         (voters.iter()).any(|it| it.node == self.node || self.backer == Some(*it))
+    }
+}
+
+impl super::Peers {
+    /// Whether a read here finds all that another node knows this holder to have. It has the same word from it, or a later one.
+    pub fn knows_as_much_of(&self, holder: &Holder, partition: Partition) -> bool {
+        let (run, version) = holder.said_in;
+        let is_alike = |it: &Holder| (it.node, it.backer) == (holder.node, holder.backer);
+        (self.records.get(&holder.node)).is_some_and(|peer| {
+            peer.run == Some(run)
+                && (peer.version >= version || self.holders.of(partition).iter().any(is_alike))
+        })
     }
 }
 

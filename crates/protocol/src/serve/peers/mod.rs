@@ -126,6 +126,7 @@ struct Peer {
     life: Life,
     /// As its last state had it.
     run: Option<Id>,
+    version: super::Version,
     /// When that came, or it was last called for a later one.
     stated: Time,
     lacks_disk: bool,
@@ -892,6 +893,7 @@ impl Peers {
             (peer.run, peer.lacks_disk) = (Some(run), !has_disk);
         }
         self.record(from).stated = self.now;
+        self.record(from).version = version;
         self.keepers.note_room(from, is_full);
         self.holders.replace(from, (run, version), holdings);
         self.note_failure(from, (!has_disk).then_some(company), had_disk);

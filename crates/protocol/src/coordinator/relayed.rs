@@ -1,0 +1,216 @@
+//! An entry's plain reads of a crowded cart, which a [relay](super::relaying) makes for it.
+//!
+//! Otherwise each of hundreds of entries would be sent the row by two owners. A row grows with the delay of its readers' edits, so
+//! owners that fell behind would never catch up.
+//!
+//! The relay's read begins after the entry's, so it finds every full write. It must also know of each holder that the entry knows of.
+//! If it finds too few owners, that counts only if the entry does too, or has waited as long as it would have for them. In any doubt the entry reads by itself.
+
+use std::time::Duration;
+
+use cartwheel_ring::{Key, NodeId, Space};
+
+use super::ballots::Ballots;
+use super::readers::{Asker, Party, Reader};
+use super::{Desk, Unwanted};
+use crate::local::Local;
+use crate::message::Id;
+use crate::serve::{self, Life, Order, Proxy, Request, Standing, Tag};
+use crate::time::millis;
+use crate::timing::read::DEGRADE_AFTER;
+use crate::timing::serve::{ALARM_AFTER, HEAT_MEMORY};
+use crate::timing::write::ANSWER_WITHIN;
+use crate::{Evidence, Map, Read, Ticket, Time};
+
+/// Further carts are read directly.
+const MAX_KEYS: usize = 256;
+/// With so many trips under way, or one that is overdue, further readers wait and go together.
+const MOST_TRIPS: usize = 8;
+const OVERDUE: Duration = ALARM_AFTER;
+const LONGEST_HOLD: Duration = millis(1000);
+
+#[derive(Default)]
+pub(super) struct RelayedReads {
+    /// By their nameless forms, each with the time until which it counts as such.
+    crowded: Map<Key, Time>,
+    lines: Map<Order, Line>,
+    /// Of the trips under way.
+    orders: Map<Id, Order>,
+    readers: usize,
+}
+
+#[derive(Default)]
+struct Line {
+    /// Oldest first.
+    trips: Vec<Trip>,
+    held: Party,
+    held_since: Time,
+}
+
+struct Trip {
+    id: Id,
+    party: Party,
+    relay: NodeId,
+    life: Life,
+    since: Time,
+}
+
+impl RelayedReads {
+    pub fn note_crowded(&mut self, now: Time, key: Key) {
+        self.crowded.retain(|_, until| now < *until);
+        if self.crowded.len() < MAX_KEYS || self.crowded.contains_key(&key) {
+            self.crowded.insert(key, now + HEAT_MEMORY);
+        }
+    }
+
+    pub fn is_for(&mut self, local: &Local, read: &Read) -> bool {
+        if self.crowded.is_empty() {
+            return false;
+        }
+        self.crowded.retain(|_, until| local.now < *until);
+        let wants_more = read.or_any_copy
+            || read.is_hurried
+            || read.shares_receipts
+            || read.with_receipts
+            || read.is_for_edit
+            || read.evidence != Evidence::None;
+        read.key.space() == Space::Cart
+            && !wants_more
+            && self.crowded.contains_key(&local.store.nameless(&read.key))
+    }
+
+    pub fn join(&mut self, local: &mut Local, ballots: &mut Ballots, ticket: Ticket, read: Read) {
+        let order = Order::of(&read);
+        let line = self.lines.entry(order.clone()).or_default();
+        if line.held.is_empty() {
+            line.held_since = local.now;
+        }
+        line.held.push(Reader::of(Asker::Client(ticket), read, None));
+        self.readers += 1;
+        self.look(local, ballots, &order);
+    }
+
+    pub fn readers(&self) -> usize {
+        self.readers
+    }
+
+    pub fn awaits(&self, id: Id) -> bool {
+        !self.orders.is_empty() && self.orders.contains_key(&id)
+    }
+
+    pub fn tick(&mut self, local: &mut Local, ballots: &mut Ballots) {
+        for order in Vec::from_iter(self.lines.keys().cloned()) {
+            self.look(local, ballots, &order);
+        }
+    }
+
+    /// Ends the trips that have stalled, and whose clients have all gone.
+    pub fn abandon(&mut self, local: &mut Local, unwanted: Unwanted) {
+        let now = local.now;
+        let is_unwanted = |trip: &mut Trip| {
+            now - trip.since >= ANSWER_WITHIN
+                && trip.party.iter().all(|it| unwanted.includes(it.ticket()))
+        };
+        let lines = self.lines.values_mut();
+        for trip in lines.flat_map(|it| it.trips.extract_if(.., is_unwanted)) {
+            self.orders.remove(&trip.id);
+            self.readers -= trip.party.len();
+            (trip.party.iter().filter_map(Reader::ticket)).for_each(|it| local.abandon(it));
+        }
+    }
+
+    /// Takes back the trips whose relay is late, and sends the readers who need wait no longer.
+    fn look(&mut self, local: &mut Local, ballots: &mut Ballots, order: &Order) {
+        let (line, now) = (self.lines.get_mut(order).expect("it has readers"), local.now);
+        let is_lost = |it: &mut Trip| {
+            local.peers.life(it.relay) != it.life || local.peers.link(it.relay) != Standing::Prompt
+        };
+        let (mut leaving, mut since) = (Party::new(), now);
+        for trip in Vec::from_iter(line.trips.extract_if(.., is_lost)) {
+            self.orders.remove(&trip.id);
+            since = since.min(trip.since);
+            leaving.extend(trip.party);
+        }
+        let is_overdue = (line.trips.first()).is_some_and(|it| now - it.since >= OVERDUE);
+        if is_overdue {
+            // If they are lost, this node must find that out as soon as the relay does.
+            (local.owners_of(&order.key).iter()).for_each(|it| local.peers.probe(*it));
+        }
+        if !is_overdue && line.trips.len() < MOST_TRIPS || now - line.held_since >= LONGEST_HOLD {
+            leaving.append(&mut line.held);
+        }
+        if !leaving.is_empty() {
+            match send(local, order) {
+                Some((relay, id)) => {
+                    self.orders.insert(id, order.clone());
+                    line.trips.push(Trip {
+                        id,
+                        party: leaving,
+                        relay,
+                        life: local.peers.life(relay),
+                        since,
+                    });
+                }
+                None => {
+                    self.readers -= leaving.len();
+                    ballots.rejoin(leaving, |_| {});
+                }
+            }
+        }
+        if line.trips.is_empty() && line.held.is_empty() {
+            self.lines.remove(order);
+        }
+    }
+}
+
+/// `None` if this node must read by itself.
+fn send(local: &mut Local, order: &Order) -> Option<(NodeId, Id)> {
+    let partition = local.partition_of(&order.key);
+    let relays = local.turn().relays(partition)?;
+    let peers = &local.peers;
+    let is_prompt = |it: &NodeId| peers.link(*it) == Standing::Prompt && !peers.lacks_disk(*it);
+    let relay = relays.into_iter().find(is_prompt)?;
+    local.peers.follow_partition(partition);
+    let (peers, holders) = (&local.peers, local.peers.holders.of(partition));
+    if !peers.knows_holders(partition) || holders.iter().any(|it| peers.lacks_disk(it.node)) {
+        return None;
+    }
+    let is_in_reach = |node| !peers.is_absent(node) || peers.may_be_only_far(node);
+    let proxy = Proxy {
+        order: order.clone(),
+        usual_r: local.settings.r,
+        holders: Vec::from_iter(holders.into_iter().map(|it| (it, is_in_reach(it.node)))),
+    };
+    let id = local.new_id();
+    (local.peers).follow_up(relay, Tag { id, round: 0 }, Request::Proxy(proxy.into()));
+    Some((relay, id))
+}
+
+impl Desk {
+    pub(super) fn hear_relay(&mut self, local: &mut Local, id: Id, reply: serve::Reply) {
+        let relayed = &mut self.relayed;
+        let order = relayed.orders.remove(&id).expect("it is awaited");
+        let trips = &mut relayed.lines.get_mut(&order).expect("it has a trip").trips;
+        let trip = trips.extract_if(.., |it| it.id == id).next();
+        let Trip { party, since, .. } = trip.expect("it is awaited");
+        relayed.readers -= party.len();
+        relayed.look(local, &mut self.reads, &order);
+
+        let owners = local.owners_of(&order.key);
+        let in_reach = owners.iter().filter(|it| !local.peers.is_absent(**it));
+        let lacks_owners = in_reach.count() < order.r.unwrap_or(local.settings.r)
+            || local.now - since >= DEGRADE_AFTER;
+        let outcome = match reply {
+            serve::Reply::Relayed(it) if it.is_whole() || lacks_owners => it.outcome(),
+            _ => None,
+        };
+        let Some(mut outcome) = outcome else {
+            return self.reads.rejoin(party, |_| {});
+        };
+        if let Ok(found) = &mut outcome {
+            found.unheard = found.unheard.max(self.unheard.count(local));
+        }
+        local.counters.relayed_reads += party.len() as u64;
+        self.answer(local, party, outcome, false);
+    }
+}
