@@ -4,7 +4,7 @@
 //! owners that fell behind would never catch up.
 //!
 //! The relay's read begins after the entry's, so it finds every full write. It must also know of each holder that the entry knows of.
-//! If it finds too few owners, that counts only if the entry does too, or has waited as long as it would have for them. In any doubt the entry reads by itself.
+//! If it finds too few owners, that counts only if the entry does too. In any doubt the entry reads by itself.
 
 use std::time::Duration;
 
@@ -197,9 +197,12 @@ impl Desk {
         relayed.look(local, &mut self.reads, &order);
 
         let owners = local.owners_of(&order.key);
-        let in_reach = owners.iter().filter(|it| !local.peers.is_absent(**it));
-        let lacks_owners = in_reach.count() < order.r.unwrap_or(local.settings.r)
-            || local.now - since >= DEGRADE_AFTER;
+        let is_in_reach = |it: &&NodeId| match local.now - since < DEGRADE_AFTER {
+            true => !local.peers.is_absent(**it),
+            false => local.peers.link(**it) == Standing::Prompt,
+        };
+        let lacks_owners =
+            owners.iter().filter(is_in_reach).count() < order.r.unwrap_or(local.settings.r);
         let outcome = match reply {
             serve::Reply::Relayed(it) if it.is_whole() || lacks_owners => it.outcome(),
             _ => None,

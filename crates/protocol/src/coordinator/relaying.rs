@@ -12,10 +12,10 @@ use crate::serve::{Census, Item, MOST_RELAYS, Order, Proxy, Relayed, Reply, Tag}
 use crate::time::millis;
 use crate::{Map, Ticket, Time};
 
-/// Between two reads of one cart, and the same while so many are under way.
-const PAUSE: Duration = millis(10);
-const PAUSE_IN_A_STALL: Duration = millis(100);
-const STALLED_READS: usize = 6;
+/// Between two reads of one cart. It is a third of the time that they take, so owners that slow down are asked less.
+const SHORTEST_PAUSE: Duration = millis(10);
+const LONGEST_PAUSE: Duration = millis(300);
+const READS_IN_A_ROUND_TRIP: u32 = 3;
 /// Further entries read by themselves.
 const MAX_WAITING: usize = 1 << 13;
 
@@ -30,7 +30,9 @@ pub(super) struct Relaying {
 #[derive(Default)]
 struct Line {
     gathering: Vec<Principal>,
-    under_way: usize,
+    /// When each left, oldest first.
+    under_way: Vec<(Ticket, Time)>,
+    last_took: Duration,
     last_left: Time,
 }
 
@@ -73,17 +75,18 @@ impl Relaying {
 
     pub fn begin_reads(&mut self, local: &mut Local, ballots: &mut Ballots) {
         self.lines.retain(|order, line| {
-            let pause = match line.under_way {
-                0..STALLED_READS => PAUSE,
-                _ => PAUSE_IN_A_STALL,
-            };
+            let oldest = (line.under_way.first()).map_or(Duration::ZERO, |it| local.now - it.1);
+            let pause = (oldest.max(line.last_took) / READS_IN_A_ROUND_TRIP)
+                .clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
             if !line.gathering.is_empty() && local.now - line.last_left >= pause {
                 let (ticket, principals) = (own_ticket(local), std::mem::take(&mut line.gathering));
                 self.reading.insert(ticket, (order.clone(), principals));
-                (line.under_way, line.last_left) = (line.under_way + 1, local.now);
+                line.under_way.push((ticket, local.now));
+                line.last_left = local.now;
                 ballots.join(Asker::Client(ticket), order.read());
             }
-            line.under_way > 0 || !line.gathering.is_empty()
+            !(line.under_way.is_empty() && line.gathering.is_empty())
+                || local.now - line.last_left < line.last_took + pause
         });
     }
 
@@ -98,7 +101,10 @@ impl Relaying {
 
     pub fn take_reply(&mut self, local: &mut Local, ticket: Ticket, reply: Option<crate::Reply>) {
         let (order, principals) = self.reading.remove(&ticket).expect("it is awaited");
-        self.lines.get_mut(&order).expect("it has a read").under_way -= 1;
+        let line = self.lines.get_mut(&order).expect("it has a read");
+        for (_, left) in line.under_way.extract_if(.., |it| it.0 == ticket) {
+            line.last_took = local.now - left;
+        }
         self.waiting -= principals.len();
         let (relayed, key) = (reply.and_then(Relayed::of), local.store.nameless(&order.key));
         let peers = &mut local.peers;

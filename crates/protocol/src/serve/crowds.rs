@@ -3,6 +3,8 @@
 //! Every batch costs an owner a walk over the whole row. So a home takes a crowd's writes in together, a few times in a round trip.
 //! And a replica tells its readers to go through a few relays, which ask for all of them.
 
+use std::time::Duration;
+
 use cartwheel_ring::{Key, NodeId};
 
 use super::{Item, Request, Tag, ToReplica, Turn};
@@ -10,13 +12,16 @@ use crate::time::millis;
 use crate::{Level, Map, Time};
 
 /// A key is crowded if so many requests for it have come from so many entries, in this window or the last.
-const WINDOW: std::time::Duration = millis(250);
+const WINDOW: Duration = millis(250);
 const REQUESTS: u32 = 50;
 const ENTRIES: u32 = 8;
 /// Further keys are not counted. A crowded one is among the first in any window.
 const MAX_KEYS: usize = 1024;
 
-const ADMISSION_PAUSE: std::time::Duration = millis(8);
+/// A row grows with the delay of its writes. The pause is so long for so many of its runs, so that growth makes no more work.
+const ADMISSION_PAUSE: Duration = millis(8);
+const RUNS_PER_PAUSE: u32 = 400;
+const LONGEST_PAUSE: Duration = millis(48);
 /// With so many waiting, they are admitted at once.
 const MAX_WAITING: usize = 1024;
 
@@ -63,6 +68,19 @@ impl Census {
     }
 }
 
+/// `None` for an edit that takes its turn. Those go one after another, so each would wait for a pause of its own.
+fn key_written(item: &Item) -> Option<&Key> {
+    match item {
+        Item::Request(_, Request::Number(ask) | Request::NumberInTurn(ask)) => {
+            ask.claim.is_none().then_some(&ask.key)
+        }
+        Item::Request(_, Request::Save(save) | Request::SaveInTurn(save)) => {
+            save.claim.is_none().then_some(&save.delta.parcel.key)
+        }
+        _ => None,
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Crowds {
     census: Census,
@@ -86,15 +104,8 @@ impl Crowds {
                 }
                 false
             }
-            // Edits that take turns go one after another, so each pause would be one for all.
-            Item::Request(_, Request::Number(ask) | Request::NumberInTurn(ask)) => {
-                ask.claim.is_none() && is_crowded(&ask.key)
-            }
-            Item::Request(_, Request::Save(save) | Request::SaveInTurn(save)) => {
-                save.claim.is_none() && is_crowded(&save.delta.parcel.key)
-            }
             Item::Decline(tag, _) => self.has(from, *tag),
-            _ => false,
+            _ => key_written(&item).is_some_and(is_crowded),
         };
         if waits {
             self.waiting.push((from, item));
@@ -108,12 +119,16 @@ impl Crowds {
         (self.waiting.iter()).any(|(from, item)| *from == entry && is_it(item))
     }
 
-    pub fn admit(&mut self, now: Time) -> Vec<(NodeId, Item)> {
+    pub fn admit(&mut self, turn: &mut Turn) -> Vec<(NodeId, Item)> {
+        let now = turn.now;
         if self.waiting.is_empty() || now < self.next_admission && self.waiting.len() < MAX_WAITING
         {
             return Vec::new();
         }
-        self.next_admission = now + ADMISSION_PAUSE;
+        let key = self.waiting.iter().find_map(|(_, it)| key_written(it));
+        let runs = key.and_then(|it| turn.store.row(it).ok()).map_or(0, |it| it.run_count());
+        let pause = ADMISSION_PAUSE * runs as u32 / RUNS_PER_PAUSE;
+        self.next_admission = now + pause.clamp(ADMISSION_PAUSE, LONGEST_PAUSE);
         std::mem::take(&mut self.waiting)
     }
 

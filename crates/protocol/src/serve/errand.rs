@@ -23,7 +23,7 @@ use cartwheel_ring::{Key, NodeId, Partition};
 use smallvec::SmallVec;
 
 use super::peers::Life;
-use super::route::{Route, STAND_INS, is_delayed};
+use super::route::{Reach, Route, is_delayed};
 use super::{
     Duty, Item, Number, Outcome, Peers, Request, Save, Standing, Tag, Turn, Unanswered, Waiter,
     Wake,
@@ -618,16 +618,11 @@ impl Errand {
         }
         let route = self.route(turn);
         let is_held_to_owners = is_save && self.is_held_to_owners(turn);
-        let is_owed_time = age >= STAND_INS_PATIENCE
-            && !is_held_to_owners
-            && !route.may_be_swamped(turn)
-            && route.has_prompt(turn, self.w, age);
-        let reach = if is_owed_time {
-            Route::reach(turn, age)
-        } else {
-            0
-        };
-        let may_be_home = is_owed_time && (reach > STAND_INS || route.few().contains(&me));
+        let is_late = age >= STAND_INS_PATIENCE && !is_held_to_owners && !route.may_be_swamped(turn);
+        let reach = is_late.then(|| route.reach(turn, self.w, age));
+        let reach = reach.filter(|it| route.has_prompt(turn, self.w, it));
+        let may_be_home = (reach.iter())
+            .any(|it| *it == Reach::Everybody || route.owners.contains(&me) || route.within(it).any(|it| it == me));
         let is_last_resort =
             last.is_some_and(|it| it.is_stranded || (!is_save && age >= PATIENCE && may_be_home));
         if is_last_resort {
@@ -658,7 +653,7 @@ impl Errand {
         let mut better = homes.iter().copied().find(|it| is_better(peers, *it));
         let hopeful = homes.iter().copied().filter(is_hopeful);
         let hopeful = hopeful.min_by_key(|it| standing(peers, *it));
-        if hopeful.is_none() || is_owed_time {
+        if let Some(reach) = hopeful.map_or(Some(Reach::Everybody), |_| reach) {
             // However lately this write last moved, it must come to the same one as those of other entries.
             let has_answered = |home| {
                 standing(peers, home) == Standing::Prompt
@@ -668,12 +663,7 @@ impl Errand {
             // This node can be a home even without a disk.
             let own = (is_save && may_be_home && visit(peers, me).is_none()).then_some(me);
             better = better
-                .or_else(|| {
-                    route
-                        .others()
-                        .take(if hopeful.is_none() { usize::MAX } else { reach })
-                        .find(|it| is_better(peers, *it) || has_answered(*it))
-                })
+                .or_else(|| (route.within(&reach)).find(|it| is_better(peers, *it) || has_answered(*it)))
                 .or(own);
         }
         // An earlier request for dots counts no longer, but a home that has the delta need not be sent it again.

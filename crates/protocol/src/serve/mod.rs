@@ -256,7 +256,7 @@ impl Serve {
     /// Does once what all the events of a turn can share.
     pub fn end_turn(&mut self, turn: &mut Turn) {
         self.follow_disk(turn);
-        for (from, item) in self.crowds.admit(turn.now) {
+        for (from, item) in self.crowds.admit(turn) {
             self.take(turn, from, item);
         }
         // A delta is merged or parked as the node takes its own shipment, and this is called again after that.

@@ -7,7 +7,9 @@ use smallvec::SmallVec;
 
 use super::{Audience, Concern, Duty, Standing, Turn, Wake};
 use crate::membership::View;
-use crate::timing::serve::{ALARM_AFTER, HUNG_PATIENCE, OWNERS_PATIENCE, PROBE_PAUSE};
+use crate::timing::serve::{
+    ALARM_AFTER, HUNG_PATIENCE, OWNERS_PATIENCE, PROBE_PAUSE, STAND_INS_PATIENCE,
+};
 use crate::timing::write::ANSWER_WITHIN;
 
 /// The neighbours of an owner that stand in for absent ones.
@@ -16,6 +18,12 @@ pub(super) const STAND_INS: usize = 2;
 const MOST_ALARMED_IN_DOUBT: usize = 12;
 
 pub(super) type Few = SmallVec<[NodeId; 5]>;
+
+#[derive(PartialEq)]
+pub(super) enum Reach {
+    Only(Few),
+    Everybody,
+}
 
 /// The owners, nearest first, then the stand-ins of the nearest, and then everybody else.
 pub(super) struct Route<'a> {
@@ -78,24 +86,39 @@ impl<'a> Route<'a> {
         self.all().take(self.owners.len() + STAND_INS).collect()
     }
 
-    /// How many of the [others](Self::others) a write may turn to because nodes are late. One beyond the stand-ins must tell every
+    /// Which of the [others](Self::others) a write may turn to because nodes are late. One beyond the stand-ins must tell every
     /// member that it holds the write. In an overload that makes more nodes late, and each of their writes then finds further ones.
-    /// On the small side of a cut every write is late, and would only wait for more silent members there.
-    pub fn reach(turn: &mut Turn, age: Duration) -> usize {
+    /// On the small side of a cut every write is late. So in both it goes further only if the few are too slow for its bound, and only to
+    /// outposts, which are not chosen again for a while.
+    pub fn reach(&self, turn: &mut Turn, w: usize, age: Duration) -> Reach {
         let may_gain = age >= HUNG_PATIENCE || !turn.peers.is_on_a_small_side();
-        match may_gain && turn.peers.are_most_calm(turn.view.present()) {
-            true => usize::MAX,
-            false => STAND_INS,
+        if may_gain && turn.peers.are_most_calm(turn.view.present()) {
+            return Reach::Everybody;
         }
+        let mut nodes = Few::from_iter(self.others().take(STAND_INS));
+        let will_do = |it: &&NodeId| turn.peers.stores_in_time(**it);
+        if age >= STAND_INS_PATIENCE && self.owners.iter().chain(&nodes).filter(will_do).count() < w {
+            let further = self.others().skip(STAND_INS);
+            nodes.extend(turn.peers.outposts(self.anchor, w, further).iter().copied());
+        }
+        Reach::Only(nodes)
+    }
+
+    /// The [others](Self::others) within that reach.
+    pub fn within(&self, reach: &Reach) -> impl Iterator<Item = NodeId> {
+        let (all, only) = match reach {
+            Reach::Everybody => (Some(self.others()), &[][..]),
+            Reach::Only(nodes) => (None, &nodes[..]),
+        };
+        all.into_iter().flatten().chain(only.iter().copied())
     }
 
     /// Whether `w` nodes within that reach are prompt at storing.
-    pub fn has_prompt(&self, turn: &mut Turn, w: usize, age: Duration) -> bool {
-        let reach = Self::reach(turn, age);
-        let is_prompt = |it: &NodeId| turn.peers.stores_promptly(*it);
+    pub fn has_prompt(&self, turn: &mut Turn, w: usize, reach: &Reach) -> bool {
+        let is_prompt = |it: &&NodeId| turn.peers.stores_promptly(**it);
         match reach {
-            STAND_INS => self.few().into_iter().filter(is_prompt).count() >= w,
-            _ => turn.peers.has_prompt(w, self.view.present()),
+            Reach::Only(nodes) => self.owners.iter().chain(nodes).filter(is_prompt).count() >= w,
+            Reach::Everybody => turn.peers.has_prompt(w, self.view.present()),
         }
     }
 
@@ -117,6 +140,10 @@ impl<'a> Route<'a> {
         if self.owners.iter().filter(is_prompt).count() < needed
             && self.owners.iter().any(may_be_lost)
         {
+            // If their disks are slow, further nodes must be alarmed in time too.
+            if turn.peers.is_large() {
+                (few[self.owners.len()..].iter()).for_each(|node| turn.peers.try_disk(*node));
+            }
             self.raise_alarm(turn, needed, Concern::Cut, PROBE_PAUSE);
         }
     }

@@ -392,6 +392,55 @@ fn a_first_read_asks_a_holder_of_whose_return_it_has_not_heard() {
     assert_eq!(first_read_of_a_write_on(Joiner::ThoughtGone), "1 mug");
 }
 
+fn slow_down_disks(cluster: &mut Cluster, hosts: &[Host]) {
+    for &host in hosts {
+        let speed = cartwheel_sim::DiskSpeed {
+            fsync: millis(2500),
+            is_steady: true,
+            ..Default::default()
+        };
+        cluster.limp_disk(host, speed);
+    }
+}
+
+#[test]
+fn slow_stand_ins_on_the_small_side_of_a_cut_hold_no_write_up() {
+    let mut scene = scene();
+    let (cluster, usual) = (&mut scene.cluster, &scene.usual);
+    cluster.isolate(&[&usual[..], &scene.others].concat());
+    slow_down_disks(cluster, &usual[1..]);
+    cluster.save(usual[0], &scene.key, add("mug", 1));
+}
+
+#[test]
+fn three_healthy_members_save_a_write_in_time_while_all_others_are_starved() {
+    for entry in 0..3 {
+        let mut scene = scene();
+        let (cluster, healthy) = (&mut scene.cluster, &scene.others[4..]);
+        let cpu = cartwheel_sim::Cpu {
+            per_event: millis(300),
+            ..Default::default()
+        };
+        for host in cluster.hosts().filter(|it| !healthy.contains(it)) {
+            cluster.starve(host, cpu);
+        }
+        let began = cluster.now();
+        cluster.save(healthy[entry], &scene.key, add("mug", 1));
+        println!("TOOK {:?}", cluster.now() - began);
+    }
+}
+
+#[test]
+fn three_healthy_members_save_a_write_in_time_while_all_other_disks_are_slow() {
+    let mut scene = scene();
+    let (cluster, healthy) = (&mut scene.cluster, &scene.others[4..]);
+    let slow = Vec::from_iter(cluster.hosts().filter(|it| !healthy.contains(it)));
+    slow_down_disks(cluster, &slow);
+    let write = cluster.begin(healthy[0], &scene.key, add("mug", 1));
+    cluster.run_for(seconds(2));
+    assert!(cluster.outcome(write).is_some());
+}
+
 mod known_issues {
     use super::*;
 
@@ -408,22 +457,5 @@ mod known_issues {
         });
         assert!(control <= 15, "{control}");
         assert!(told <= 15, "the holder has told {told} members of 29");
-    }
-
-    #[test]
-    #[should_panic = "were healthy"]
-    fn slow_stand_ins_on_the_small_side_of_a_cut_hold_no_write_up() {
-        let mut scene = scene();
-        let (cluster, usual) = (&mut scene.cluster, &scene.usual);
-        cluster.isolate(&[&usual[..], &scene.others].concat());
-        for &host in &usual[1..] {
-            let speed = cartwheel_sim::DiskSpeed {
-                fsync: millis(2500),
-                is_steady: true,
-                ..Default::default()
-            };
-            cluster.limp_disk(host, speed);
-        }
-        cluster.save(usual[0], &scene.key, add("mug", 1));
     }
 }

@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use crate::Time;
 use crate::serve::peers::Life;
-use crate::serve::route::{Route, STAND_INS};
+use crate::serve::route::{Reach, Route, STAND_INS};
 use crate::serve::{
     Acknowledgement, Audience, Duty, Keeping, Peers, Quorum, Standing, Turn, Voter,
 };
@@ -374,17 +374,18 @@ impl Copies {
 
     /// Decides whether a write that is not saved yet is short, and adds the nodes that it then needs.
     pub fn press(&mut self, turn: &mut Turn, entry: NodeId, age: Duration) {
-        let is_impatient = age >= PATIENCE || !self.can_be_full(turn, Standing::Late);
-        let has_better_nodes =
-            is_impatient && Route::through(turn, &self.owners).has_prompt(turn, self.w, age);
-        let reach = if is_impatient {
-            Route::reach(turn, age)
-        } else {
-            0
-        };
+        if age >= PATIENCE || !self.can_be_full(turn, Standing::Late) {
+            self.look_further(turn, entry, age);
+        }
+        self.is_unbacked |= self.is_short && !self.is_backed(turn);
+    }
+
+    fn look_further(&mut self, turn: &mut Turn, entry: NodeId, age: Duration) {
+        let route = Route::through(turn, &self.owners);
+        let reach = &route.reach(turn, self.w, age);
+        let has_better_nodes = route.has_prompt(turn, self.w, reach);
         let peers = &*turn.peers;
-        self.is_short |=
-            has_better_nodes || (is_impatient && !self.can_be_full(turn, Standing::Stuck));
+        self.is_short |= has_better_nodes || !self.can_be_full(turn, Standing::Stuck);
         if has_better_nodes && age >= PATIENCE {
             let is_prompt = |copies: &Self, node| match copies.target(node) {
                 Some(it) if it.is_announced => true,
@@ -397,7 +398,7 @@ impl Copies {
             // Only the entry's link has shown that it can carry this write.
             let has_failed =
                 |it: &Target| !is_prompt(self, it.node) && turn.now - it.sent_at <= age - PATIENCE;
-            if reach > STAND_INS && self.targets[self.owners.len()..].iter().any(has_failed) {
+            if *reach == Reach::Everybody && self.targets[self.owners.len()..].iter().any(has_failed) {
                 self.add(peers, [entry].into_iter(), 1);
             }
             _ = self.fall_back(turn, reach, |it, node| {
@@ -415,14 +416,13 @@ impl Copies {
                 self.is_short |= self.fall_back(turn, reach, works);
             }
         }
-        self.is_unbacked |= self.is_short && !self.is_backed(turn);
     }
 
     /// Adds nodes until W of them suit. Says whether there are so many.
     fn fall_back(
         &mut self,
         turn: &Turn,
-        reach: usize,
+        reach: &Reach,
         suits: impl Fn(&Self, NodeId) -> bool,
     ) -> bool {
         let suiting = self.targets.iter().filter(|it| suits(self, it.node));
@@ -432,8 +432,7 @@ impl Copies {
         }
         let route = Route::through(turn, &self.owners);
         let more = route
-            .others()
-            .take(reach)
+            .within(reach)
             .filter(|it| self.target(*it).is_none() && suits(self, *it));
         let more = SmallVec::<[_; 3]>::from_iter(more.take(missing));
         let has_enough = more.len() == missing;

@@ -73,6 +73,18 @@ impl Debts {
         self.last_store.1 >= since
     }
 
+    /// How long it has owed a write, or took over its last, unless that was long ago.
+    pub fn stores_in(&self, now: Time) -> Duration {
+        self.delay(Duty::Storing, now)
+    }
+
+    fn delay(&self, duty: Duty, now: Time) -> Duration {
+        let oldest = self.owed[duty as usize].front();
+        let is_remembered = duty == Duty::Storing && now - self.last_store.1 < SLOWNESS_MEMORY;
+        (oldest.map_or(Duration::ZERO, |(_, asked)| now - *asked))
+            .max(self.last_store.0 * u32::from(is_remembered))
+    }
+
     /// How long its last answer to a read took, unless that was long ago.
     pub fn answers_in(&self, now: Time) -> Duration {
         let (took, at) = self.last_answer;
@@ -125,12 +137,7 @@ impl Debts {
     pub fn judge(&mut self, round_trip: Duration, now: Time) -> bool {
         let before = self.standings;
         for duty in TIMED {
-            let oldest = self.owed[duty as usize].front();
-            let mut delay = oldest.map_or(Duration::ZERO, |(_, asked)| now - *asked);
-            if duty == Duty::Storing && now - self.last_store.1 < SLOWNESS_MEMORY {
-                delay = delay.max(self.last_store.0);
-            }
-            let delay = delay.saturating_sub(round_trip);
+            let delay = self.delay(duty, now).saturating_sub(round_trip);
             self.standings[duty as usize] = match duty {
                 Duty::Storing if delay >= PATIENCE => Standing::Stuck,
                 Duty::Reading if delay >= LATE_READ => Standing::Late,

@@ -97,6 +97,8 @@ pub(crate) struct Peers {
     next_search: Time,
     /// When it may next be judged whether most members are [calm](Self::are_most_calm), and until when they count as such.
     calm: (Time, Time),
+    /// By the owner whose neighbours they are, with the end of their term.
+    outposts: Map<NodeId, (Vec<NodeId>, Time)>,
     rejoins_until: Time,
     next_recall: Time,
     last_return: Time,
@@ -229,6 +231,7 @@ impl Peers {
             next_sweep: Default::default(),
             next_search: now,
             calm: (now, now),
+            outposts: Map::default(),
             rejoins_until: now,
             recalled: me,
             next_recall: now,

@@ -16,6 +16,9 @@ use crate::timing::serve::{
 
 /// A strained node's upkeep is so many times slower.
 const STRETCH: u32 = 8;
+/// Two such syncs take the rest of a write's bound, once its patience has ended.
+const SLOW_STORE: Duration = Duration::from_millis(300);
+const OUTPOSTS_TERM: Duration = Duration::from_secs(10);
 const SWEPT_AT_ONCE: usize = 100;
 const EVIDENCE_PER_MEMBER: Duration = Duration::from_millis(2);
 
@@ -94,6 +97,38 @@ impl Peers {
             }
         }
         !self.is_large() || now < self.calm.1
+    }
+
+    /// Whether a write that turns to it at the end of its patience can be expected to keep its bound.
+    pub fn stores_in_time(&self, node: NodeId) -> bool {
+        let is_quick = |it: &Peer| it.debts.stores_in(self.now) < SLOW_STORE;
+        self.standing(node, Duty::Storing) <= Standing::Late
+            && !self.has_been_late_for(node, SLOW_STORE)
+            && self.records.get(&node).is_none_or(|it| is_quick(it))
+    }
+
+    /// Up to `count` members that take the writes for which an owner and its stand-ins are too slow. They are the first `candidates` that
+    /// have shown no sign of trouble. One that gets into any keeps its place until their term ends.
+    pub fn outposts(
+        &mut self,
+        anchor: NodeId,
+        count: usize,
+        candidates: impl Iterator<Item = NodeId>,
+    ) -> &[NodeId] {
+        let now = self.now;
+        let current = self.outposts.remove(&anchor).filter(|(_, end)| now < *end);
+        let (mut chosen, end) = current.unwrap_or_default();
+        let is_sound = |it: &NodeId| {
+            self.stores_promptly(*it)
+                && self.is_unqueued(*it)
+                && self.has_been_steady(*it, SLOWNESS_MEMORY)
+                && !chosen.contains(it)
+        };
+        let missing = count.saturating_sub(chosen.len());
+        let more = Vec::from_iter(candidates.filter(is_sound).take(missing));
+        let end = if chosen.is_empty() { now + OUTPOSTS_TERM } else { end };
+        chosen.extend(more);
+        &self.outposts.entry(anchor).or_insert((chosen, end)).0
     }
 
     /// Whether a link has stayed full for so long that all upkeep is to be slower.
