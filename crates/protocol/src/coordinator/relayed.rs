@@ -85,7 +85,8 @@ impl RelayedReads {
         if line.held.is_empty() {
             line.held_since = local.now;
         }
-        line.held.push(Reader::of(Asker::Client(ticket), read, None));
+        line.held
+            .push(Reader::of(Asker::Client(ticket), read, None));
         self.readers += 1;
         self.look(local, ballots, &order);
     }
@@ -121,7 +122,10 @@ impl RelayedReads {
 
     /// Takes back the trips whose relay is late, and sends the readers who need wait no longer.
     fn look(&mut self, local: &mut Local, ballots: &mut Ballots, order: &Order) {
-        let (line, now) = (self.lines.get_mut(order).expect("it has readers"), local.now);
+        let (line, now) = (
+            self.lines.get_mut(order).expect("it has readers"),
+            local.now,
+        );
         let is_lost = |it: &mut Trip| {
             local.peers.life(it.relay) != it.life || local.peers.link(it.relay) != Standing::Prompt
         };

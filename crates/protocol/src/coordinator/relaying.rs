@@ -106,14 +106,21 @@ impl Relaying {
             line.last_took = local.now - left;
         }
         self.waiting -= principals.len();
-        let (relayed, key) = (reply.and_then(Relayed::of), local.store.nameless(&order.key));
+        let (relayed, key) = (
+            reply.and_then(Relayed::of),
+            local.store.nameless(&order.key),
+        );
         let peers = &mut local.peers;
         for it in principals {
             let was_in_reach = |node: &NodeId| {
                 !peers.is_absent(*node) && peers.silence_ended(*node).is_none_or(|at| at < it.came)
             };
             let reply = (relayed.clone()).filter(|_| it.holders.iter().all(was_in_reach));
-            peers.reply(it.entry, it.tag, reply.map_or(Reply::Unable, Reply::Relayed));
+            peers.reply(
+                it.entry,
+                it.tag,
+                reply.map_or(Reply::Unable, Reply::Relayed),
+            );
             if it.is_crowded {
                 peers.send(it.entry, Item::Crowded(key.clone()));
             }

@@ -126,7 +126,9 @@ impl Crowds {
             return Vec::new();
         }
         let key = self.waiting.iter().find_map(|(_, it)| key_written(it));
-        let runs = key.and_then(|it| turn.store.row(it).ok()).map_or(0, |it| it.run_count());
+        let runs = key
+            .and_then(|it| turn.store.row(it).ok())
+            .map_or(0, |it| it.run_count());
         let pause = ADMISSION_PAUSE * runs as u32 / RUNS_PER_PAUSE;
         self.next_admission = now + pause.clamp(ADMISSION_PAUSE, LONGEST_PAUSE);
         std::mem::take(&mut self.waiting)

@@ -618,11 +618,15 @@ impl Errand {
         }
         let route = self.route(turn);
         let is_held_to_owners = is_save && self.is_held_to_owners(turn);
-        let is_late = age >= STAND_INS_PATIENCE && !is_held_to_owners && !route.may_be_swamped(turn);
+        let is_late =
+            age >= STAND_INS_PATIENCE && !is_held_to_owners && !route.may_be_swamped(turn);
         let reach = is_late.then(|| route.reach(turn, self.w, age));
         let reach = reach.filter(|it| route.has_prompt(turn, self.w, it));
-        let may_be_home = (reach.iter())
-            .any(|it| *it == Reach::Everybody || route.owners.contains(&me) || route.within(it).any(|it| it == me));
+        let may_be_home = (reach.iter()).any(|it| {
+            *it == Reach::Everybody
+                || route.owners.contains(&me)
+                || route.within(it).any(|it| it == me)
+        });
         let is_last_resort =
             last.is_some_and(|it| it.is_stranded || (!is_save && age >= PATIENCE && may_be_home));
         if is_last_resort {
@@ -663,7 +667,9 @@ impl Errand {
             // This node can be a home even without a disk.
             let own = (is_save && may_be_home && visit(peers, me).is_none()).then_some(me);
             better = better
-                .or_else(|| (route.within(&reach)).find(|it| is_better(peers, *it) || has_answered(*it)))
+                .or_else(|| {
+                    (route.within(&reach)).find(|it| is_better(peers, *it) || has_answered(*it))
+                })
                 .or(own);
         }
         // An earlier request for dots counts no longer, but a home that has the delta need not be sent it again.

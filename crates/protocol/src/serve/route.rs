@@ -97,7 +97,8 @@ impl<'a> Route<'a> {
         }
         let mut nodes = Few::from_iter(self.others().take(STAND_INS));
         let will_do = |it: &&NodeId| turn.peers.stores_in_time(**it);
-        if age >= STAND_INS_PATIENCE && self.owners.iter().chain(&nodes).filter(will_do).count() < w {
+        if age >= STAND_INS_PATIENCE && self.owners.iter().chain(&nodes).filter(will_do).count() < w
+        {
             let further = self.others().skip(STAND_INS);
             nodes.extend(turn.peers.outposts(self.anchor, w, further).iter().copied());
         }

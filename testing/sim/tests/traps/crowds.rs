@@ -100,7 +100,10 @@ fn owners_are_asked_and_sent_a_crowded_cart_a_few_times_in_a_round_trip() {
     shop(&mut cluster, 500);
     let askers = Rc::new(RefCell::new(BTreeSet::new()));
     let seen = askers.clone();
-    cluster.watch(move |it| seen.borrow_mut().extend(it.is(Kind::Ask).then_some(it.from)));
+    cluster.watch(move |it| {
+        seen.borrow_mut()
+            .extend(it.is(Kind::Ask).then_some(it.from))
+    });
     let questions = cluster.count(|it| it.is(Kind::Ask));
     let shipments = cluster.count(move |it| it.is(Kind::Store) && it.to == owners[0]);
     shop(&mut cluster, 1000);
@@ -113,7 +116,10 @@ fn owners_are_asked_and_sent_a_crowded_cart_a_few_times_in_a_round_trip() {
 #[test]
 fn a_relay_hides_no_holder_that_it_has_not_heard_of() {
     let mut scene = scene();
-    let (holders, away) = (scene.stand_ins, [&scene.owners[..], &[scene.relay]].concat());
+    let (holders, away) = (
+        scene.stand_ins,
+        [&scene.owners[..], &[scene.relay]].concat(),
+    );
     scene.part(&holders, &away);
     scene.cluster.save(holders[0], &scene.key, add("pen", 1));
     assert_eq!(scene.read().0, "1 mug, 1 pen");

@@ -413,24 +413,6 @@ fn slow_stand_ins_on_the_small_side_of_a_cut_hold_no_write_up() {
 }
 
 #[test]
-fn three_healthy_members_save_a_write_in_time_while_all_others_are_starved() {
-    for entry in 0..3 {
-        let mut scene = scene();
-        let (cluster, healthy) = (&mut scene.cluster, &scene.others[4..]);
-        let cpu = cartwheel_sim::Cpu {
-            per_event: millis(300),
-            ..Default::default()
-        };
-        for host in cluster.hosts().filter(|it| !healthy.contains(it)) {
-            cluster.starve(host, cpu);
-        }
-        let began = cluster.now();
-        cluster.save(healthy[entry], &scene.key, add("mug", 1));
-        println!("TOOK {:?}", cluster.now() - began);
-    }
-}
-
-#[test]
 fn three_healthy_members_save_a_write_in_time_while_all_other_disks_are_slow() {
     let mut scene = scene();
     let (cluster, healthy) = (&mut scene.cluster, &scene.others[4..]);

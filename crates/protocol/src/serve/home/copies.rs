@@ -398,7 +398,9 @@ impl Copies {
             // Only the entry's link has shown that it can carry this write.
             let has_failed =
                 |it: &Target| !is_prompt(self, it.node) && turn.now - it.sent_at <= age - PATIENCE;
-            if *reach == Reach::Everybody && self.targets[self.owners.len()..].iter().any(has_failed) {
+            if *reach == Reach::Everybody
+                && self.targets[self.owners.len()..].iter().any(has_failed)
+            {
                 self.add(peers, [entry].into_iter(), 1);
             }
             _ = self.fall_back(turn, reach, |it, node| {

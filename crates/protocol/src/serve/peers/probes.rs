@@ -126,7 +126,11 @@ impl Peers {
         };
         let missing = count.saturating_sub(chosen.len());
         let more = Vec::from_iter(candidates.filter(is_sound).take(missing));
-        let end = if chosen.is_empty() { now + OUTPOSTS_TERM } else { end };
+        let end = if chosen.is_empty() {
+            now + OUTPOSTS_TERM
+        } else {
+            end
+        };
         chosen.extend(more);
         &self.outposts.entry(anchor).or_insert((chosen, end)).0
     }
