@@ -1,14 +1,14 @@
-# One data center. Apply it once for each, with the name changed throughout, and add a node selector
-# for its zone:
+# One data center, in that site's own Kubernetes cluster. README.md says what the network must allow. At each site:
 #
+#   dc=east
 #   kubectl create secret generic cartwheel --from-file=cluster.toml --from-file=tokens
-#   mkdir credentials
-#   for pod in {east,central,west}-{0..2}; do
-#     cartwheel admit --cluster cluster.toml --name $pod --dc ${pod%-*} credentials/$pod
-#   done
-#   kubectl create secret generic cartwheel-credentials --from-file=credentials
-#   kubectl create secret tls cartwheel-tls --cert=cert.pem --key=key.pem   # for *.cartwheel-east.NAMESPACE.svc and so on
-#   for dc in east central west; do sed "s/DATACENTER/$dc/" kubernetes.yaml | kubectl apply -f -; done
+#   mkdir credentials-$dc
+#   for pod in $dc-{0..2}; do cartwheel admit --cluster cluster.toml --name $pod --dc $dc credentials-$dc/$pod; done
+#   kubectl create secret generic cartwheel-credentials-$dc --from-file=credentials-$dc
+#   kubectl create secret tls cartwheel-tls-$dc --cert=cert.pem --key=key.pem   # for *.cartwheel-east.NAMESPACE.svc
+#   sed -e "s/DATACENTER/$dc/g" \
+#       -e "s/SEEDS/east.carts.example.com:9080,central.carts.example.com:9080,west.carts.example.com:9080/" \
+#       -e "s|POD_NETWORKS|10.64.0.0/12|" kubernetes.yaml | kubectl apply -f -
 apiVersion: v1
 kind: Service
 metadata:
@@ -23,8 +23,8 @@ spec:
     - { name: redis, port: 6379 }
     - { name: redis-cluster, port: 16379 }
 ---
-# Only nodes reach the peer port, and only pods that are labelled as clients reach the others. Label Prometheus so too.
-# For clients in another namespace, add a namespaceSelector. This needs a network plugin that enforces policies.
+# Only nodes and the sites' pod networks reach the peer port, and only pods that are labelled as clients reach the others.
+# Label Prometheus so too. For clients in another namespace, add a namespaceSelector. This needs a network plugin that enforces policies.
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
 metadata:
@@ -34,14 +34,15 @@ spec:
     matchLabels: { app: cartwheel }
   policyTypes: [Ingress, Egress]
   ingress:
-    - from: [{ podSelector: { matchLabels: { app: cartwheel } } }]
+    # A selector finds only this site's pods, so the other sites' are known by their addresses.
+    - from: [{ podSelector: { matchLabels: { app: cartwheel } } }, { ipBlock: { cidr: POD_NETWORKS } }]
       ports: [{ port: 9080, protocol: TCP }, { port: 9080, protocol: UDP }]
     - from: [{ podSelector: { matchLabels: { cartwheel-client: "true" } } }]
       ports: [{ port: 8080, protocol: TCP }, { port: 6379, protocol: TCP }, { port: 16379, protocol: TCP }]
   egress:
-    - to: [{ podSelector: { matchLabels: { app: cartwheel } } }]
+    - to: [{ podSelector: { matchLabels: { app: cartwheel } } }, { ipBlock: { cidr: POD_NETWORKS } }]
       ports: [{ port: 9080, protocol: TCP }, { port: 9080, protocol: UDP }]
-    # To look up the seeds.
+    # To look up the seeds. With --backup-url, add a rule for the bucket.
     - ports: [{ port: 53, protocol: UDP }, { port: 53, protocol: TCP }]
 ---
 apiVersion: policy/v1
@@ -61,7 +62,7 @@ spec:
   serviceName: cartwheel-DATACENTER
   replicas: 3
   podManagementPolicy: Parallel
-  # Otherwise all three data centers would roll at once, and stop a key's owners together. After a change, run:
+  # Otherwise the sites could roll at once, and stop a key's owners together. After a change, run this at one site after another:
   #   for pod in $(kubectl get pods -l app=cartwheel -o name); do kubectl delete $pod; done
   updateStrategy: { type: OnDelete }
   selector:
@@ -100,7 +101,7 @@ spec:
             - --advertise-redis=$(POD_NAME).cartwheel-DATACENTER.$(POD_NAMESPACE).svc:6379
             - --tls-cert=/etc/cartwheel-tls/tls.crt
             - --tls-key=/etc/cartwheel-tls/tls.key
-            - --seed=east-0.cartwheel-east:9080,central-0.cartwheel-central:9080,west-0.cartwheel-west:9080
+            - --seed=SEEDS
             - --log-format=json
           env:
             - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
@@ -138,9 +139,9 @@ spec:
         - name: run
           emptyDir: { medium: Memory }
         - name: credentials
-          secret: { secretName: cartwheel-credentials, defaultMode: 0440 }
+          secret: { secretName: cartwheel-credentials-DATACENTER, defaultMode: 0440 }
         - name: tls
-          secret: { secretName: cartwheel-tls, defaultMode: 0440 }
+          secret: { secretName: cartwheel-tls-DATACENTER, defaultMode: 0440 }
         - name: secrets
           secret: { secretName: cartwheel, defaultMode: 0440 }
   volumeClaimTemplates:
