@@ -182,3 +182,18 @@ fn a_folder_with_other_files_is_left_alone() -> Result<()> {
     );
     Ok(())
 }
+
+#[test]
+fn local_reads_stay_in_their_data_center() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let refusal = dev(&dir, "--reads local --nodes 5").output()?.stderr;
+    assert!(String::from_utf8(refusal)?.contains("--nodes 6 or more"));
+
+    let dev = Dev::start("--reads local --nodes 6")?;
+    let mut client = dev.client("east-1");
+    wait_for("a read under a lease", PATIENCE, || {
+        (0..20).try_for_each(|it| client.cart(&format!("cart:{it}"))?.json().map(drop))?;
+        ensure!(client.metric("cartwheel_leased_reads_total", &[])? > 0.0);
+        Ok(())
+    })
+}

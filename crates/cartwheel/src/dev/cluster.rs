@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cartwheel_launcher::{Launcher, Node, Route, Settings, Shaping};
+use cartwheel_protocol::Reads;
 use cartwheel_runtime::{ClusterFile, Link};
 
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -133,6 +134,12 @@ impl Cluster {
             count >= replicas,
             "{replicas} replicas need as many nodes: give --nodes {replicas} or more"
         );
+        // A node reads alone only with the help of another machine in its data center.
+        let reads_locally = file.reads == Reads::Local;
+        ensure!(
+            !reads_locally || count >= 2 * DATACENTERS.len(),
+            "--reads local needs two nodes in each data center: give --nodes 6 or more"
+        );
         file.create_admission_key(&path)?;
         file.create(&path)?;
 
@@ -152,13 +159,16 @@ impl Cluster {
                 let name = format!("{dc}-{number}");
                 let folder = dir.join("nodes").join(&name);
                 fs::create_dir_all(&folder)?;
-                launcher.add(Node::new(
+                let machine = reads_locally.then(|| format!("CARTWHEEL_MACHINE={name}"));
+                let mut node = Node::new(
                     name,
                     dc,
                     ports.take_three()?,
                     folder.join("data"),
                     folder.join("log"),
-                ));
+                );
+                node.environment.extend(machine);
+                launcher.add(node);
             }
             for other in DATACENTERS.into_iter().filter(|other| *other != dc) {
                 let shaping = Shaping {
