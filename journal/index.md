@@ -171,7 +171,9 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [A merge takes nothing back](taking-nothing-back.md): corrections guessed which came first, and a wrong guess lost a line. A merge now takes the tokens of the writes that it is to follow.
 - [A checkout's attempts agree by Paxos](agreed-checkouts.md): why a seal is not enough, and what two more rounds buy.
 - [A checkout with a context takes whole lines, or their older units](buying-what-was-seen.md).
+- [`INFO` estimates the number of keys](counting-keys-for-info.md): monitors get an estimate from about 4,000 keys, once a minute, and clients' handshakes list nothing.
 - [A cut-off side fails one check, and goes on selling](failing-over.md): a check for balancers, stale reads by prefix, and how a proxy is known.
+- [Tokens that are limited to some keys](limited-tokens.md): the doors check each parsed request against the token's prefixes, and refuse whatever they cannot narrow.
 - [A half-moved line counts once, however it comes back](lines-that-go-round.md) (current, from level 13): a retry copied a plain number that held its own first copy. It now first ends what has been passed on.
 - [Seconds behind](seconds-behind.md): a node counts from when it last had all that a source had, since the log has no times.
 - [Commands are timed at the door](timing-commands.md): what clients wait for, with their time in the socket.

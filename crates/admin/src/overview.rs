@@ -8,7 +8,7 @@ use axum::extract::State as With;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use cartwheel_api::http::Problem;
+use cartwheel_api::http::{Problem, Reservation};
 use cartwheel_protocol::FAR_BEHIND;
 use cartwheel_ring::{Layout, Member, NodeId, Phase, Ring, Role};
 
@@ -44,13 +44,29 @@ pub(crate) struct Gathered {
 
 /// Every member's state, load and backlog, gathered by the node that is asked
 #[utoipa::path(get, path = "/v1/admin/overview", tag = "admin", responses((status = 200, description = "Gathered since the request came", body = Overview), Problem))]
-pub(crate) async fn overview(With(admin): With<Arc<Admin>>) -> Result<impl IntoResponse, Problem> {
-    let json = |bytes| ([(CONTENT_TYPE, "application/json")], bytes);
+pub(crate) async fn overview(
+    With(admin): With<Arc<Admin>>,
+    reservation: Reservation,
+) -> Result<impl IntoResponse, Problem> {
+    let mut json = gather(admin).await?;
+    if reservation.scope().is_limited() {
+        json = off_thread(move || without_keys(&json)).await?;
+    }
+    Ok(([(CONTENT_TYPE, "application/json")], json))
+}
+
+fn without_keys(json: &[u8]) -> Bytes {
+    let mut overview: serde_json::Value = serde_json::from_slice(json).expect("this node wrote it");
+    overview["hot_keys"] = serde_json::json!([]);
+    overview.to_string().into()
+}
+
+async fn gather(admin: Arc<Admin>) -> Result<Bytes, Problem> {
     let asked = Instant::now();
     let mut gathered = admin.gathered.clone().lock_owned().await;
     // Never an answer from before the question: "settled" is what lets an operator stop the next node.
     match &gathered.latest {
-        Some((began, bytes)) if *began > asked => return Ok(json(bytes.clone())),
+        Some((began, bytes)) if *began > asked => return Ok(bytes.clone()),
         Some((began, _)) => tokio::time::sleep(REST.saturating_sub(began.elapsed())).await,
         None => {}
     }
@@ -73,7 +89,7 @@ pub(crate) async fn overview(With(admin): With<Arc<Admin>>) -> Result<impl IntoR
         gathered.latest = Some((began, bytes.clone()));
         bytes
     });
-    Ok(json(bytes.await?))
+    bytes.await
 }
 
 fn summarise(

@@ -29,7 +29,7 @@ mod turns;
 
 use cartwheel_commands::fields;
 
-pub use auth::{Role, add_token};
+pub use auth::{Role, Scope, add_token};
 pub use feed::Feed;
 pub use limits::{Meters, PoolReading, Reading};
 pub use listener::Listeners;

@@ -14,6 +14,7 @@ use cartwheel_protocol::{List, Listed, ListedKey, Place, Read, Reply, Request};
 use cartwheel_ring::{Key, Partition, Space};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
+use crate::auth::Scope;
 use crate::limits::{ReplyMemory, read_within_budget};
 use crate::store::{self, Failure, Store};
 
@@ -32,22 +33,31 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// A count divides the partitions into this many ranges, and counts them at once.
 const COUNTED_RANGES: u16 = 16;
-/// The rest of a range is estimated once it has had this many keys or pages, and so have the ranges on average.
-const MAX_COUNTED_KEYS: usize = 8192;
+/// The rest of a range is estimated once it has had this many pages, and so have the ranges on average.
 const MAX_COUNTED_PAGES: usize = 128;
+/// An estimate gives each range so many.
+const ESTIMATED_PAGES: usize = 4;
+/// A range may stop sooner if its pages have had more keys than this, for each page that it may have.
+const KEYS_A_PAGE: usize = 64;
 
 /// What all the ranges of one count have gone through. Keys that share a hash tag are all in one range.
 #[derive(Default)]
 struct Effort {
+    /// For one range.
+    most_pages: usize,
     keys: AtomicUsize,
     pages: AtomicUsize,
 }
 
 impl Effort {
     fn is_spent(&self) -> bool {
-        let ranges = usize::from(COUNTED_RANGES);
-        self.keys.load(Relaxed) >= ranges * MAX_COUNTED_KEYS
-            || self.pages.load(Relaxed) >= ranges * MAX_COUNTED_PAGES
+        let (keys, pages) = (self.keys.load(Relaxed), self.pages.load(Relaxed));
+        self.is_enough(keys, pages, COUNTED_RANGES.into())
+    }
+
+    fn is_enough(&self, keys: usize, pages: usize, ranges: usize) -> bool {
+        let most_pages = ranges * self.most_pages;
+        keys >= most_pages * KEYS_A_PAGE || pages >= most_pages
     }
 }
 
@@ -75,6 +85,8 @@ pub struct Lister<'a, M> {
     pub store: &'a Store,
     pub memory: &'a M,
     pub space: Space,
+    /// Other keys are passed over.
+    pub scope: &'a Scope,
     /// Fail rather than give a degraded page.
     pub strict: bool,
 }
@@ -163,6 +175,7 @@ impl<M: ReplyMemory + Sync> Lister<'_, M> {
                 width = likely_enough.clamp(1, (width * WIDENING).min(List::MAX_PARTITIONS.into()));
             }
         }
+        listed.retain(|it| self.scope.has(&it.key));
         Ok(Page {
             keys: listed,
             next: (from < end).then_some(from),
@@ -172,9 +185,21 @@ impl<M: ReplyMemory + Sync> Lister<'_, M> {
 
     /// The number of keys. It is exact up to about 100,000, and beyond that estimated from as many.
     pub async fn count(&self) -> Result<u64, Failure> {
+        self.count_within(MAX_COUNTED_PAGES).await
+    }
+
+    /// The same, exact up to about 4,000.
+    pub async fn estimate(&self) -> Result<u64, Failure> {
+        self.count_within(ESTIMATED_PAGES).await
+    }
+
+    async fn count_within(&self, most_pages: usize) -> Result<u64, Failure> {
         let partitions = self.all_partitions();
         let width = (partitions.end / COUNTED_RANGES).max(1);
-        let effort = Effort::default();
+        let effort = Effort {
+            most_pages,
+            ..Effort::default()
+        };
         let counts = partitions
             .step_by(width.into())
             .map(|first| self.count_range(first..first + width, &effort));
@@ -188,7 +213,7 @@ impl<M: ReplyMemory + Sync> Lister<'_, M> {
         let [start, end] =
             [partitions.start, partitions.end].map(|it| Place::start_of(Partition(it)));
         let (mut keys, mut pages, mut cursor) = (0, 0, start);
-        while (keys < MAX_COUNTED_KEYS && pages < MAX_COUNTED_PAGES) || !effort.is_spent() {
+        while !effort.is_enough(keys, pages, 1) || !effort.is_spent() {
             let page = self
                 .page(partitions.clone(), cursor, List::MAX_LIMIT)
                 .await?;

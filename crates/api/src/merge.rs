@@ -65,6 +65,10 @@ impl Merge {
         &self.errand.cart
     }
 
+    pub fn guest(&self) -> &Key {
+        &self.errand.guest
+    }
+
     pub async fn run(
         &self,
         store: &Store,

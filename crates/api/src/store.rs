@@ -11,7 +11,7 @@ use tokio::sync::Mutex;
 use crate::check::{Checker, Wrong};
 use crate::limits::Client;
 use crate::merge::Inexact;
-use crate::redis::{Gates, Scripts, SharedMap};
+use crate::redis::{Census, Gates, Scripts, SharedMap};
 use crate::rendered::Rendered;
 
 const READS_LOOK: Duration = Duration::from_millis(300);
@@ -77,6 +77,7 @@ pub enum Failure {
 pub struct Store {
     pub handle: Handle,
     pub checker: Checker,
+    pub(crate) census: Census,
     pub(crate) gates: Gates,
     pub(crate) rendered: Rendered,
     pub(crate) scripts: Scripts,
@@ -95,6 +96,7 @@ impl Store {
         Self {
             handle,
             checker,
+            census: Census::default(),
             gates: Gates::default(),
             rendered: Rendered::default(),
             scripts: Scripts::default(),

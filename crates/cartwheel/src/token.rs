@@ -10,6 +10,10 @@ pub struct Args {
     #[arg(long)]
     role: Role,
 
+    /// Limit a read or write token to the carts and objects whose keys begin with this. May be repeated
+    #[arg(long = "prefix", value_name = "PREFIX")]
+    prefixes: Vec<String>,
+
     /// Whom it is for, kept beside it in the file
     #[arg(long, default_value = "", hide_default_value = true)]
     note: String,
@@ -19,6 +23,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    println!("{}", add_token(&args.file, args.role, &args.note)?);
+    println!(
+        "{}",
+        add_token(&args.file, args.role, &args.prefixes, &args.note)?
+    );
     Ok(())
 }

@@ -2,23 +2,29 @@
 //!
 //! ```text
 //! write blake3:5f0c…   # the storefront
+//! read blake3:77d1… prefix=wishes: prefix=gift%20list:
 //! ```
 //!
 //! So whoever takes the file from a machine has no token. A line may also have the secret itself in place of its hash.
+//! One with prefixes, which are percent-encoded, is limited to those keys.
 //!
 //! API tokens have nothing to do with the session tokens that writes return.
 
 use std::io::Write;
 use std::path::Path;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use cartwheel_runtime::files::{IfExists, text_of, write_durably};
 use clap::ValueEnum;
+use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, utf8_percent_encode};
 
+use super::Scope;
 use super::secret_file::{SecretFile, read_private};
 
 const MIN_SECRET_BYTES: usize = 16;
 const HASH_PREFIX: &str = "blake3:";
+const LIMIT: &str = "prefix=";
+const ESCAPED: &AsciiSet = &CONTROLS.add(b' ').add(b'%').add(b'#');
 
 /// Each role may also do what those before it may.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
@@ -65,11 +71,46 @@ impl Proof {
     }
 }
 
+/// What a token may do, and to which keys.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Access {
+    pub role: Role,
+    pub scope: Scope,
+}
+
+impl Access {
+    pub(super) const OPERATOR: Self = Self {
+        role: Role::Admin,
+        scope: Scope::Everything,
+    };
+
+    fn new(role: Role, prefixes: Vec<Vec<u8>>) -> anyhow::Result<Self> {
+        let scope = if prefixes.is_empty() {
+            Scope::Everything
+        } else {
+            ensure!(
+                matches!(role, Role::Read | Role::Write),
+                "only a read or write token can be limited to prefixes"
+            );
+            ensure!(
+                !prefixes.iter().any(Vec::is_empty),
+                "an empty prefix would allow every key"
+            );
+            Scope::Prefixes(prefixes.into())
+        };
+        Ok(Self { role, scope })
+    }
+
+    fn includes(&self, other: &Self) -> bool {
+        self.role >= other.role && self.scope.includes(&other.scope)
+    }
+}
+
 /// One line of the file.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 struct Grant {
     proof: Proof,
-    role: Role,
+    access: Access,
 }
 
 /// What the tokens file grants. A token that has no good line there does not work, whatever else is wrong.
@@ -117,8 +158,9 @@ impl ApiTokens {
     /// an exposed file, so it can take tokens away but cannot add any.
     pub fn after(mut self, previous: &Self) -> Self {
         if self.is_exposed {
-            self.grants
-                .retain(|grant| previous.role_of(grant.proof) >= Some(grant.role));
+            self.grants.retain(|grant| {
+                (previous.access_of(grant.proof)).is_some_and(|it| it.includes(&grant.access))
+            });
         }
         self
     }
@@ -127,11 +169,11 @@ impl ApiTokens {
         self.grants.len()
     }
 
-    pub fn role_of(&self, proof: Proof) -> Option<Role> {
+    pub fn access_of(&self, proof: Proof) -> Option<&Access> {
         self.grants
             .iter()
             .find(|grant| grant.proof == proof)
-            .map(|grant| grant.role)
+            .map(|grant| &grant.access)
     }
 
     pub(super) fn parse(text: &str) -> Self {
@@ -158,19 +200,27 @@ impl Grant {
             .split_whitespace()
             .take_while(|word| !word.starts_with('#'))
             .collect();
-        let (role, secret) = match words[..] {
+        let (role, secret, limits) = match words[..] {
             [] => return Ok(None),
-            [role, secret] => (Role::from_str(role, false), secret),
+            [role, secret, ref limits @ ..] if !secret.starts_with(LIMIT) => {
+                (Role::from_str(role, false), secret, limits)
+            }
             _ => bail!("line {number} must have a role, then a secret"),
         };
         let Ok(role) = role else {
             bail!("line {number} must start with read, write, admin or metrics")
         };
+        let prefix = |word: &&str| Some(percent_decode_str(word.strip_prefix(LIMIT)?).collect());
+        let Some(prefixes) = limits.iter().map(prefix).collect() else {
+            bail!("after its secret, line {number} may have only {LIMIT}PREFIX and a # comment")
+        };
+        let access =
+            Access::new(role, prefixes).map_err(|why| anyhow!("on line {number}, {why}"))?;
         if let Some(digits) = secret.strip_prefix(HASH_PREFIX) {
             let Ok(proof) = blake3::Hash::from_hex(digits).map(Proof) else {
                 bail!("the hash on line {number} must have 64 hexadecimal digits")
             };
-            return Ok(Some(Self { proof, role }));
+            return Ok(Some(Self { proof, access }));
         }
         // In quotes or capitals, a hash would pass for a secret, which anyone who reads the file could present.
         ensure!(
@@ -184,13 +234,19 @@ impl Grant {
         );
         Ok(Some(Self {
             proof: Proof::of(secret.as_bytes()),
-            role,
+            access,
         }))
     }
 }
 
 /// Adds a new token to a tokens file, which it creates if need be, and returns the secret. The file gets only its hash.
-pub fn add_token(path: &Path, role: Role, note: &str) -> anyhow::Result<String> {
+pub fn add_token(
+    path: &Path,
+    role: Role,
+    prefixes: &[String],
+    note: &str,
+) -> anyhow::Result<String> {
+    Access::new(role, prefixes.iter().map(|it| it.clone().into()).collect())?;
     let old = if path.exists() {
         read_private(path)?
     } else {
@@ -213,7 +269,12 @@ pub fn add_token(path: &Path, role: Role, note: &str) -> anyhow::Result<String> 
         format!("  # {}", note.escape_debug())
     };
     let Proof(hash) = Proof::of(secret.as_bytes());
-    let line = format!("{separator}{} {HASH_PREFIX}{hash}{note}\n", role.name());
+    let limit = |prefix: &String| format!(" {LIMIT}{}", utf8_percent_encode(prefix, ESCAPED));
+    let limits: String = prefixes.iter().map(limit).collect();
+    let line = format!(
+        "{separator}{} {HASH_PREFIX}{hash}{limits}{note}\n",
+        role.name()
+    );
     let written = write_durably(path, IfExists::Append, |file| {
         file.write_all(line.as_bytes())
     });
@@ -226,14 +287,64 @@ mod tests {
     use std::fs::{self, Permissions};
     use std::os::unix::fs::PermissionsExt;
 
+    use cartwheel_ring::{Key, Space};
+
     use super::*;
+
+    impl ApiTokens {
+        fn role_of(&self, proof: Proof) -> Option<Role> {
+            self.access_of(proof).map(|access| access.role)
+        }
+    }
+
+    #[test]
+    fn a_prefix_means_the_same_when_it_is_read_back() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("tokens");
+        let prefixes = ["gift list #", "50%41", "caf\u{e9}\u{a0}\n"].map(String::from);
+        let secret = add_token(&path, Role::Write, &prefixes, "a note").unwrap();
+        let tokens = ApiTokens::read(&path);
+        let scope = &tokens
+            .access_of(Proof::of(secret.as_bytes()))
+            .unwrap()
+            .scope;
+        let has = |name: &str| scope.has(&Key::new(Space::Cart, name.as_bytes()).unwrap());
+        assert!(prefixes.iter().all(|it| has(it) && has(&format!("{it}1"))));
+        assert!(
+            !["gift list", "50A", "caf\u{e9}", "x50%41"]
+                .into_iter()
+                .any(has)
+        );
+        assert!(add_token(&path, Role::Admin, &prefixes, "").is_err());
+        assert!(add_token(&path, Role::Read, &[String::new()], "").is_err());
+        assert!(ApiTokens::read(&path) == tokens);
+    }
+
+    #[test]
+    fn an_exposed_file_can_narrow_a_token_and_not_widen_it() {
+        let line = |limits| ApiTokens::parse(&format!("write {} {limits}", "s".repeat(16)));
+        for (limits, is_kept) in [
+            ("prefix=shop:", true),
+            ("prefix=shop:a", true),
+            ("prefix=shop", false),
+            ("prefix=shop: prefix=other:", false),
+            ("", false),
+        ] {
+            let exposed = ApiTokens {
+                is_exposed: true,
+                ..line(limits)
+            };
+            let count = exposed.after(&line("prefix=shop:")).count();
+            assert_eq!(count == 1, is_kept, "{limits}");
+        }
+    }
 
     #[test]
     fn added_tokens_have_their_roles_and_their_file_must_stay_private() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("tokens");
-        let reader = add_token(&path, Role::Read, "a note\nadmin 0123456789abcdef").unwrap();
-        let admin = add_token(&path, Role::Admin, "").unwrap();
+        let reader = add_token(&path, Role::Read, &[], "a note\nadmin 0123456789abcdef").unwrap();
+        let admin = add_token(&path, Role::Admin, &[], "").unwrap();
         let tokens = ApiTokens::read(&path);
         let role_of = |secret: &str| tokens.role_of(Proof::of(secret.as_bytes()));
         assert_eq!(role_of(&reader), Some(Role::Read));
@@ -248,7 +359,7 @@ mod tests {
     fn nothing_in_the_file_is_a_token() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("tokens");
-        let secret = add_token(&path, Role::Admin, "").unwrap();
+        let secret = add_token(&path, Role::Admin, &[], "").unwrap();
         let (text, tokens) = (fs::read_to_string(&path).unwrap(), ApiTokens::read(&path));
         assert!(!text.contains(&secret));
         for word in text.split_whitespace().chain(text.trim().split(':')) {
@@ -261,7 +372,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("tokens");
         let (hashed, plain) = (
-            add_token(&path, Role::Read, "shop").unwrap(),
+            add_token(&path, Role::Read, &[], "shop").unwrap(),
             "p".repeat(16),
         );
         let text = format!("{}admin {plain}\n", fs::read_to_string(&path).unwrap());
@@ -270,7 +381,7 @@ mod tests {
         let [cr, crlf] = ["\r", "\r\n"].map(|end| text.replace('\n', end).into_bytes());
         for bytes in [marked.as_bytes(), &cr, &crlf, &wide] {
             fs::write(&path, bytes).unwrap();
-            let added = add_token(&path, Role::Write, "");
+            let added = add_token(&path, Role::Write, &[], "");
             let tokens = ApiTokens::read(&path);
             let role_of = |secret: &str| tokens.role_of(Proof::of(secret.as_bytes()));
             assert_eq!(tokens.fault, None);
@@ -331,6 +442,19 @@ mod tests {
             ("\nhunter2hunter2hunter2", "line 2 must have a role"),
             ("hunter2hunter2hunter2 read", "must start with read"),
             ("read hunter2", "at least 16"),
+            (
+                "read prefix=hunter2hunter2hunter2",
+                "must have a role, then a secret",
+            ),
+            ("read hunter2hunter2hunter2 cart:", "may have only prefix="),
+            (
+                "read hunter2hunter2hunter2 prefix=",
+                "line 1, an empty prefix",
+            ),
+            (
+                "admin hunter2hunter2hunter2 prefix=a",
+                "only a read or write",
+            ),
             ("read blake3:hunter2hunter2", "64 hexadecimal digits"),
             ("read 'blake3:hunter2hunter2'", "must start with blake3:"),
         ] {

@@ -7,6 +7,7 @@
 mod api_token;
 mod certificate;
 mod reader;
+mod scope;
 mod secret_file;
 
 use std::path::PathBuf;
@@ -18,9 +19,10 @@ use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 use self::api_token::ApiTokens;
-pub use self::api_token::{Proof, Role, add_token};
+pub use self::api_token::{Access, Proof, Role, add_token};
 use self::certificate::Certificate;
 use self::reader::Reader;
+pub use self::scope::Scope;
 use crate::Options;
 
 const RELOAD_INTERVAL: Duration = Duration::from_millis(500);
@@ -55,11 +57,15 @@ impl Credentials {
     }
 
     /// Asked at every request, so that taking a token away also stops the connections that used it.
-    pub fn role_of(&self, proof: Option<Proof>) -> Option<Role> {
+    pub fn access_of(&self, proof: Option<Proof>) -> Option<Access> {
         match &self.tokens {
-            Some(tokens) => tokens.borrow().role_of(proof?),
-            None => Some(Role::Admin),
+            Some(tokens) => tokens.borrow().access_of(proof?).cloned(),
+            None => Some(Access::OPERATOR),
         }
+    }
+
+    pub fn role_of(&self, proof: Option<Proof>) -> Option<Role> {
+        self.access_of(proof).map(|access| access.role)
     }
 
     /// What is wrong with the tokens file just now.

@@ -357,8 +357,13 @@ impl Gathered<'_> {
         2 * self.roster.away.len() < self.roster.present.len()
     }
 
-    /// The `limit` carts that changed first, of those whose keys have this `prefix`. A list waits at its first cart that is `unreadable`, and the others go on.
-    pub fn page(&self, limit: usize, prefix: &[u8], unreadable: &HashSet<Key>) -> Page {
+    /// The `limit` carts that changed first, of those that the reader `wants`. A list waits at its first cart that is `unreadable`, and the others go on.
+    pub fn page(
+        &self,
+        limit: usize,
+        wants: impl Fn(&Key) -> bool,
+        unreadable: &HashSet<Key>,
+    ) -> Page {
         let mut waiting = BTreeSet::new();
         let (mut carts, mut places) = (Vec::<Named>::new(), HashMap::<&Key, usize>::default());
         let mut taken = vec![0; self.answers.len()];
@@ -368,8 +373,7 @@ impl Gathered<'_> {
             let Change {
                 key, fate, time, ..
             } = change;
-            if number == taken[list] && (*fate == Fate::Unlisted || !key.name().starts_with(prefix))
-            {
+            if number == taken[list] && (*fate == Fate::Unlisted || !wants(key)) {
                 taken[list] += 1;
             } else if number == taken[list] && unreadable.contains(key) {
                 waiting.extend(self.answers.keys().nth(list).copied());
@@ -491,7 +495,7 @@ mod tests {
                 roster: roster(),
                 _turn: pages.try_acquire().unwrap(),
             }
-            .page(1, &[], &HashSet::default())
+            .page(1, |_| true, &HashSet::default())
         };
         roster().begin_round(&mut cursor, &answers(0..=LAST));
         let first = page(cursor, answers(0..LAST));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use cartwheel_ring::{Key, Space};
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,9 @@ use utoipa::ToSchema;
 
 use super::extract::{self, Query};
 use super::{Cart, Problem, Reservation};
+use crate::auth::Scope;
 use crate::check::Wrong;
+use crate::limits::Rejection;
 use crate::listener::Shared;
 
 pub const PATH: &str = "/v1/batch/read";
@@ -64,6 +67,10 @@ pub async fn read_carts(
             .read(&store.checker, Key::new(Space::Cart, name.as_bytes())?)
     };
     let reads: Vec<_> = carts.iter().map(read).collect::<Result<_, _>>()?;
+    if !reads.iter().all(|read| reservation.scope().has(&read.key)) {
+        shared.limits.count(Rejection::Forbidden);
+        return Err(Problem::new(StatusCode::FORBIDDEN, Scope::OTHER_KEY));
+    }
     let found = reservation.read_together(store, reads.clone()).await?;
     let carts = reads
         .iter()

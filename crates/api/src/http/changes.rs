@@ -9,6 +9,7 @@ use axum::http::{StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use cartwheel_protocol::{End, Fate, Found, Read};
+use cartwheel_ring::Key;
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -126,12 +127,10 @@ pub async fn read_changes(
 
     let gathered = feed.gather(cursor, limit).await?;
     let (mut unreadable, began) = (HashSet::default(), Instant::now());
+    let prefix = query.prefix.as_deref().unwrap_or_default().as_bytes();
+    let wants = |key: &Key| key.name().starts_with(prefix) && reservation.scope().has(key);
     let (page, found) = loop {
-        let page = gathered.page(
-            limit,
-            query.prefix.as_deref().unwrap_or_default().as_bytes(),
-            &unreadable,
-        );
+        let page = gathered.page(limit, wants, &unreadable);
         match (page.is_stuck, page.has_asked_all) {
             (true, true) => return Err(Failure::CannotList.into()),
             (true, false) => sleep(PAUSE_WHEN_STUCK).await,

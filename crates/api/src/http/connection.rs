@@ -25,7 +25,7 @@ use tower_service::Service;
 use super::body::{body_limit, read_body};
 use super::guard::{Caller, check_host};
 use super::{Problem, Reservation, fast_path, modifiers, problem};
-use crate::auth::{Proof, Role};
+use crate::auth::{Access, Proof};
 use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, Pool, Rejection, WaitingOn};
 use crate::listener::{Shared, Stop, Stream};
 use crate::timing;
@@ -164,7 +164,7 @@ async fn route(
     proof: Option<Proof>,
 ) -> Result<Response, Problem> {
     check_host(&request)?;
-    let role = admit(shared, &request, proof)?;
+    let role = admit(shared, &request, proof)?.map(|access| access.role);
     if let Some(role) = role {
         client
             .authenticate(proof, role)
@@ -183,27 +183,29 @@ async fn route(
         (bytes, _body_permit) = read_body(client, limit, body).await?;
         *request.body_mut() = bytes.into();
     }
-    let reservation = Reservation::new(client);
+    let mut reservation = Reservation::new(client);
     if request.uri().path().starts_with("/v1/admin/") {
         reservation.reserve_for_rows(ADMIN_ROWS_BYTES).await;
     }
     // A client can make its body take long, and its token may have been revoked meanwhile.
-    admit(shared, &request, proof)?;
+    if let Some(access) = admit(shared, &request, proof)? {
+        reservation = reservation.within(access.scope);
+    }
     request.extensions_mut().insert(reservation.clone());
     let Ok(response) = router.call(request).await;
     Ok(reservation.cover(problem::ensure(response).await).await)
 }
 
-/// Gives the caller's role, if it has one. Some routes need none.
+/// Gives what the caller's token allows, if it has one. Some routes need none.
 fn admit<B>(
     shared: &Shared,
     request: &Request<B>,
     proof: Option<Proof>,
-) -> Result<Option<Role>, Problem> {
-    let role = shared.credentials.role_of(proof);
+) -> Result<Option<Access>, Problem> {
+    let access = shared.credentials.access_of(proof);
     Caller::of(request)
-        .admit(shared, role)
-        .map(|()| role)
+        .admit(shared, access.as_ref())
+        .map(|()| access)
         .map_err(|(rejection, problem)| {
             shared.limits.count(rejection);
             problem

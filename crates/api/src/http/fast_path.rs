@@ -112,10 +112,15 @@ fn check(
 ) -> Result<(Option<Checked>, usize), NotPlain> {
     let plain = Plain::parse(input)?;
     let proof = plain.caller.proof();
-    let role = shared.credentials.role_of(proof);
-    plain.caller.admit(shared, role).or(Err(NotPlain::Ever))?;
-    if let Some(role) = role {
-        client.authenticate(proof, role).or(Err(NotPlain::Ever))?;
+    let access = shared.credentials.access_of(proof);
+    plain
+        .caller
+        .admit(shared, access.as_ref())
+        .or(Err(NotPlain::Ever))?;
+    if let Some(access) = access {
+        client
+            .authenticate(proof, access.role)
+            .or(Err(NotPlain::Ever))?;
     }
     let request = || plain.request(&shared.store.checker).ok_or(NotPlain::Ever);
     Ok((

@@ -9,10 +9,11 @@ use std::net::{IpAddr, SocketAddr};
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::uri::Authority;
 use axum::http::{HeaderValue, Method, Request, StatusCode, Version};
+use cartwheel_ring::Space;
 
-use super::{Problem, QUORUM_PATH, READS_PATH, READY_PATH, STOPPABLE_PATH, batch};
+use super::{Problem, QUORUM_PATH, READS_PATH, READY_PATH, STOPPABLE_PATH, batch, key_in};
 use crate::Options;
-use crate::auth::{Proof, Role};
+use crate::auth::{Access, Proof, Role, Scope};
 use crate::limits::Rejection;
 use crate::listener::Shared;
 use crate::options::split;
@@ -51,7 +52,11 @@ impl<'a> Caller<'a> {
             .then(|| Proof::of(secret.trim().as_bytes()))
     }
 
-    pub fn admit(&self, shared: &Shared, role: Option<Role>) -> Result<(), (Rejection, Problem)> {
+    pub fn admit(
+        &self,
+        shared: &Shared,
+        access: Option<&Access>,
+    ) -> Result<(), (Rejection, Problem)> {
         let Some(needed) = role_for(&self.method, self.path) else {
             return Ok(());
         };
@@ -88,9 +93,10 @@ impl<'a> Caller<'a> {
             return reject(Rejection::ForeignOrigin, StatusCode::FORBIDDEN, detail);
         }
 
-        match role {
-            Some(role) if role >= needed => Ok(()),
-            Some(role) => {
+        match access {
+            Some(Access { role, scope }) if *role >= needed => confine(self.path, scope)
+                .or_else(|why| reject(Rejection::Forbidden, StatusCode::FORBIDDEN, why)),
+            Some(Access { role, .. }) => {
                 let detail = format!(
                     "this needs the {} role, and the token has {}",
                     needed.name(),
@@ -147,6 +153,25 @@ fn role_for(method: &Method, path: &str) -> Option<Role> {
         }
         _ => Some(Role::Admin),
     }
+}
+
+/// A limited token may use only the paths that are named here, so a new route is closed to it.
+fn confine(path: &str, scope: &Scope) -> Result<(), &'static str> {
+    if !scope.is_limited() {
+        return Ok(());
+    }
+    let has = |name| key_in(Space::Cart, name).is_ok_and(|key| scope.has(&key));
+    let is_allowed = match Vec::from_iter(path.splitn(7, '/'))[..] {
+        ["", "v1", "carts" | "objects", key]
+        | ["", "v1", "carts", key, "deadline" | "lines" | "take"] => has(key),
+        ["", "v1", "carts", key, "merge-from", guest] => has(key) && has(guest),
+        // Their handlers keep to the scope. An import or export needs the last two.
+        ["", "v1", "carts" | "objects" | "changes" | "ring"]
+        | ["", "v1", "batch", "read"]
+        | ["", "v1", "admin", "overview" | "settling"] => true,
+        _ => return Err(Scope::EVERY_KEY),
+    };
+    is_allowed.then_some(()).ok_or(Scope::OTHER_KEY)
 }
 
 /// Whether no stranger can own this name: an address, `localhost`, or one that we were told. A name with no domain

@@ -51,6 +51,10 @@ pub struct Keys {
     progress: f64,
     /// Some of the owners that answered were still catching up, so keys may be missing.
     degraded: bool,
+    /// The token is limited to some prefixes, so other keys are left out. Absent if not.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    limited: bool,
 }
 
 /// List the keys of carts and strings
@@ -94,6 +98,7 @@ async fn list(
         store: &shared.store,
         memory: reservation.client(),
         space,
+        scope: reservation.scope(),
         strict: query.strict == Some(true),
     };
     let (partitions, count) = (
@@ -116,6 +121,7 @@ async fn list(
         next: page.next.map(|next| next.0),
         progress: page.next.map_or(1.0, |next| next.0 as f64 / places),
         degraded: page.degraded,
+        limited: lister.scope.is_limited(),
     }))
 }
 

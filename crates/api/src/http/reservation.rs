@@ -1,4 +1,4 @@
-//! The memory that one HTTP request has set aside for its answer.
+//! The memory that one HTTP request has set aside for its answer, and the keys that the answer may have.
 
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
@@ -10,6 +10,7 @@ use axum::response::Response;
 use cartwheel_protocol::{Found, Read};
 
 use super::extract;
+use crate::auth::Scope;
 use crate::check::Wrong;
 use crate::limits::{
     ALLOWANCE_BYTES, Client, MemoryPermit, ReplyMemory, memory_to_read, read_together,
@@ -22,6 +23,7 @@ use crate::store::{self, Failure, Store};
 #[derive(Clone)]
 pub struct Reservation {
     client: Arc<Client>,
+    scope: Scope,
     permit: Arc<Mutex<Option<MemoryPermit>>>,
 }
 
@@ -29,8 +31,18 @@ impl Reservation {
     pub(super) fn new(client: &Arc<Client>) -> Self {
         Self {
             client: client.clone(),
+            scope: Scope::Prefixes(Arc::default()),
             permit: Arc::default(),
         }
+    }
+
+    pub(super) fn within(self, scope: Scope) -> Self {
+        Self { scope, ..self }
+    }
+
+    /// The keys of the request's token. Those in its path have been checked.
+    pub fn scope(&self) -> &Scope {
+        &self.scope
     }
 
     pub(super) fn client(&self) -> &Arc<Client> {

@@ -16,7 +16,7 @@ use super::spanning::Spanning;
 use super::{
     deadlines, hashes, lists, own, quote, rename, sets, sorted_sets, strings, syntax, watch,
 };
-use crate::auth::Role;
+use crate::auth::{Role, Scope};
 use crate::check::{Checker, MAX_CHANGES, Wrong};
 
 /// The words after a command's name.
@@ -45,7 +45,7 @@ pub enum Work {
     Spanning(Spanning, Freshness),
     KeylessScript(Keyless),
     Errand(Errand),
-    Survey(Survey),
+    Survey(Survey, Scope),
     Cluster(Question),
 }
 
@@ -58,14 +58,14 @@ impl Work {
             Self::Count { keys, .. } | Self::Strings(keys, _) => keys.first(),
             Self::Spanning(spanning, _) => spanning.keys().first().copied(),
             Self::Errand(errand) => Some(errand.key()),
-            Self::KeylessScript(_) | Self::Survey(_) | Self::Cluster(_) => None,
+            Self::KeylessScript(_) | Self::Survey(..) | Self::Cluster(_) => None,
         }
     }
 
     /// Which limit on p99 it is held to.
     pub fn kind(&self) -> Option<Kind> {
         match self {
-            Self::KeylessScript(_) | Self::Survey(_) | Self::Cluster(_) => None,
+            Self::KeylessScript(_) | Self::Survey(..) | Self::Cluster(_) => None,
             work if work.may_write() => Some(Kind::Write),
             _ => Some(Kind::Read),
         }
@@ -81,7 +81,7 @@ impl Work {
             Self::KeylessScript(_)
             | Self::Show(..)
             | Self::Strings(..)
-            | Self::Survey(_)
+            | Self::Survey(..)
             | Self::Cluster(_) => false,
         }
     }
@@ -102,6 +102,7 @@ pub enum Chore {
     Exec,
     Hello,
     Info,
+    Latency,
     Multi,
     Ok,
     Ping,
@@ -259,6 +260,7 @@ static SPECS: &[Spec] = &[
     chore("command", -1, Chore::Command),
     chore("info", -1, Chore::Info),
     chore("config", -2, Chore::Config),
+    chore("latency", -2, Chore::Latency),
     chore("slowlog", -2, Chore::SlowLog),
     chore("select", 2, Chore::Select),
     chore("cart.stale", 2, Chore::Stale),

@@ -64,7 +64,7 @@ impl Freshness {
             | Work::Own(_)
             | Work::KeylessScript(_)
             | Work::Errand(_)
-            | Work::Survey(_)
+            | Work::Survey(..)
             | Work::Cluster(_) => {}
         }
     }

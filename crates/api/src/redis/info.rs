@@ -54,15 +54,28 @@ pub fn info(shared: &Shared, wanted: Args) -> String {
         ("Commandstats", &by_command),
         ("Cluster", "cluster_enabled:1"),
     ];
-    let is_named = |name: &str| wanted.iter().any(|word| is(word, name));
-    let wants_all = wanted.is_empty() || ["all", "default", "everything"].into_iter().any(is_named);
     let sections = sections
         .into_iter()
-        .filter(|(title, _)| wants_all || is_named(title));
+        .filter(|(title, _)| asks_for(wanted, title));
     sections
         .map(|(title, lines)| format!("# {title}\r\n{lines}\r\n"))
         .collect::<Vec<_>>()
         .join("\r\n")
+}
+
+pub fn asks_for(wanted: Args, title: &str) -> bool {
+    let is_named = |name: &str| wanted.iter().any(|word| is(word, name));
+    wanted.is_empty()
+        || [title, "all", "default", "everything"]
+            .into_iter()
+            .any(is_named)
+}
+
+/// Tools want all three fields. Deadlines are not counted.
+pub fn with_keyspace(others: String, keys: Option<u64>) -> String {
+    let gap = if others.is_empty() { "" } else { "\r\n" };
+    let line = keys.map(|keys| format!("db0:keys={keys},expires=0,avg_ttl=0\r\n"));
+    format!("{others}{gap}# Keyspace\r\n{}", line.unwrap_or_default())
 }
 
 /// They count HTTP requests too.

@@ -55,6 +55,16 @@ pub fn slow_log(
     Ok(())
 }
 
+/// As on a Redis that tracks no latency. Monitors ask at every scrape, and an error would count against the node.
+pub fn latency(args: Args, reply: &mut Reply) -> Result<(), Wrong> {
+    match args {
+        [what] if is(what, "latest") => reply.array(0),
+        [what, ..] if is(what, "histogram") => reply.map(0),
+        _ => return unknown_subcommand(args[0], "LATENCY", "LATEST and HISTOGRAM"),
+    };
+    Ok(())
+}
+
 /// It has the command's name and key, and then its stages in place of the other words, which may be a shopper's.
 fn put_entry(slow: &Slow, reply: &mut Reply) {
     let stages = [slow.unread, slow.behind, slow.first];

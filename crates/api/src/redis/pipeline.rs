@@ -408,8 +408,8 @@ impl<'a> Pipeline<'a> {
                     }
                 })
             }
-            Work::Survey(survey) => self.run(execution, async move {
-                match survey.run(execution, &mut reply).await {
+            Work::Survey(survey, scope) => self.run(execution, async move {
+                match survey.run(&scope, execution, &mut reply).await {
                     Ok(permit) => (Place::Answered(reply), permit),
                     Err(failure) => (answered(Err(failure), reply), None),
                 }

@@ -1,4 +1,4 @@
-//! `SCAN` and `DBSIZE`.
+//! `SCAN`, `DBSIZE` and the count in `INFO`.
 //!
 //! Any node answers them for the whole cluster. In a Redis Cluster each node lists only its own slots, and a key is
 //! missed if its slot moves to a node that has been scanned already. A client that scans every node here gets each key
@@ -11,7 +11,8 @@ use cartwheel_ring::Space;
 
 use super::commands::{Args, Parsed, Work, is, parse_pattern};
 use super::execution::Execution;
-use super::syntax;
+use super::{info, syntax};
+use crate::auth::Scope;
 use crate::check::{self, Checker};
 use crate::limits::{MemoryPermit, ReplyMemory, SMALL_ROW_BYTES};
 use crate::listing::Lister;
@@ -23,6 +24,8 @@ const DEFAULT_COUNT: usize = 10;
 pub enum Survey {
     Scan(Scan),
     Count,
+    /// With the other sections of the reply.
+    Info(String),
 }
 
 /// The arguments of `SCAN`.
@@ -61,17 +64,18 @@ pub fn scan(_: &Checker, args: Args) -> Parsed {
             _ => return syntax("syntax error"),
         }
     }
-    Ok(Work::Survey(Survey::Scan(scan)))
+    Ok(Work::Survey(Survey::Scan(scan), Scope::Everything))
 }
 
 pub fn dbsize(_: &Checker, _: Args) -> Parsed {
-    Ok(Work::Survey(Survey::Count))
+    Ok(Work::Survey(Survey::Count, Scope::Everything))
 }
 
 impl Survey {
     /// Gives the memory that was reserved for a long reply.
     pub async fn run(
         self,
+        scope: &Scope,
         execution: Execution<'_>,
         reply: &mut Reply,
     ) -> Result<Option<MemoryPermit>, Failure> {
@@ -81,12 +85,21 @@ impl Survey {
             store: execution.environment.store,
             memory: &execution,
             space: Space::Cart,
+            scope,
             // A reply cannot say that it is degraded, so the client gets an error instead.
             strict: true,
         };
-        let Self::Scan(scan) = self else {
-            reply.integer(lister.count().await?);
-            return Ok(None);
+        let scan = match self {
+            Self::Scan(scan) => scan,
+            Self::Count => {
+                reply.integer(lister.count().await?);
+                return Ok(None);
+            }
+            Self::Info(others) => {
+                let keys = lister.store.census.keys(&lister).await;
+                reply.text(&info::with_keyspace(others, keys));
+                return Ok(None);
+            }
         };
         let mut page = lister
             .page(lister.all_partitions(), scan.cursor, scan.count)

@@ -17,11 +17,12 @@ use super::info::{self, REDIS_VERSION};
 use super::pipeline::{Envelope, Pipeline};
 use super::redirects::{Arrival, Redirects};
 use super::request_memory::RequestMemory;
+use super::scan::Survey;
 use super::spanning::Spanning;
 use super::transaction::Transaction;
 use super::watch::{self, Watched};
-use super::{TOO_MANY_CONNECTIONS, observing, syntax, unsupported};
-use crate::auth::{Proof, Role};
+use super::{TOO_MANY_CONNECTIONS, observing, permission, syntax, unsupported};
+use crate::auth::{Access, Proof, Role, Scope};
 use crate::check::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES, Wrong};
 use crate::limits::{Client, Rejection};
 use crate::listener::Shared;
@@ -41,6 +42,7 @@ pub struct Session<'a> {
     // that only display carts. See journal/bugs/redis-reads-were-stale-in-silence.md.
     /// From `CART.STALE ON` until `CART.STALE OFF`.
     takes_stale_reads: bool,
+    has_sent_info: bool,
     /// Its last `SELECT` was refused. Some clients ignore that, and would take database 0's keys for another's.
     wants_another_database: bool,
     /// From `MULTI` until `EXEC` or `DISCARD`.
@@ -63,6 +65,7 @@ impl<'a> Session<'a> {
             protocol: Protocol::Resp2,
             proof: None,
             takes_stale_reads: false,
+            has_sent_info: false,
             wants_another_database: false,
             transaction: None,
             watched: Vec::new(),
@@ -74,6 +77,10 @@ impl<'a> Session<'a> {
 
     pub fn role(&self) -> Option<Role> {
         self.shared.credentials.role_of(self.proof)
+    }
+
+    fn access(&self) -> Option<Access> {
+        self.shared.credentials.access_of(self.proof)
     }
 
     pub fn limits(&self) -> Limits {
@@ -203,6 +210,7 @@ impl<'a> Session<'a> {
                 Ok(Some(work))
             }
             Some(Command::Session(Chore::Script)) => self.shared.store.scripts.manage(args, reply),
+            Some(Command::Session(Chore::Info)) => Ok(self.info(args, reply)),
             Some(Command::Session(chore)) => self.answer(chore, args, reply).map(|()| None),
             None => {
                 // The commands that follow were meant to be all or nothing, and a token may come into force.
@@ -220,11 +228,10 @@ impl<'a> Session<'a> {
         bytes: usize,
         reply: &mut Reply,
     ) -> Result<Option<Work>, Wrong> {
-        let role = self.role();
         let mut transaction = self.transaction.take().expect("one is open");
         let queued = match command {
             Ok(Some(Command::Session(Chore::Exec))) => {
-                return Ok(transaction.commit(role, std::mem::take(&mut self.watched), reply));
+                return Ok(self.commit(transaction, reply));
             }
             Ok(Some(Command::Session(chore @ (Chore::Multi | Chore::Discard | Chore::Quit)))) => {
                 self.transaction = Some(transaction);
@@ -251,6 +258,29 @@ impl<'a> Session<'a> {
         queued.map(|_| None)
     }
 
+    /// The token may allow less than it did when the commands were queued.
+    fn commit(&mut self, transaction: Transaction, reply: &mut Reply) -> Option<Work> {
+        let (access, watched) = (self.access(), std::mem::take(&mut self.watched));
+        let mut work = transaction.commit(access.as_ref().map(|it| it.role), watched, reply)?;
+        let confine = |it: Access| permission::confine_work(&mut work, &it.scope).is_ok();
+        if !access.is_some_and(confine) {
+            return Transaction::doomed().commit(None, Vec::new(), reply);
+        }
+        Some(work)
+    }
+
+    /// Counting keys takes round trips. Clients send a bare `INFO` as they connect, and only monitors send it again.
+    fn info(&mut self, wanted: Args, reply: &mut Reply) -> Option<Work> {
+        let is_monitor = std::mem::replace(&mut self.has_sent_info, true) || !wanted.is_empty();
+        let sees_every_key = self.access().is_some_and(|it| !it.scope.is_limited());
+        let text = info::info(self.shared, wanted);
+        if is_monitor && sees_every_key && info::asks_for(wanted, "keyspace") {
+            return Some(Work::Survey(Survey::Info(text), Scope::Everything));
+        }
+        reply.text(&text);
+        None
+    }
+
     /// Parses a command. If the client may not give it, writes the reply instead.
     #[inline(always)] // A command is large, and would be copied out.
     fn check(
@@ -264,7 +294,8 @@ impl<'a> Session<'a> {
             return self.unknown(name);
         };
         self.command = spec.name;
-        let role = self.role();
+        let access = self.access();
+        let role = access.as_ref().map(|it| it.role);
         if role < spec.role {
             match role {
                 None => self.reject_stranger(reply),
@@ -297,11 +328,18 @@ impl<'a> Session<'a> {
             return Ok(None);
         }
         let store = &self.shared.store;
-        Ok(Some(match spec.parse(&store.checker, args)? {
+        let mut command = match spec.parse(&store.checker, args)? {
             Command::Session(Chore::Eval) => Command::Node(store.scripts.eval(args)?),
             Command::Session(Chore::EvalSha) => Command::Node(store.scripts.evalsha(args)?),
             command => command,
-        }))
+        };
+        if let Some(Access { scope, .. }) = access.filter(|it| it.scope.is_limited())
+            && let Err(why) = permission::confine(&mut command, args, &scope)
+        {
+            self.reject(Rejection::Forbidden, "NOPERM", why, reply);
+            return Ok(None);
+        }
+        Ok(Some(command))
     }
 
     /// Moves the connection to its token's share, or ends it if there is no place for it.
@@ -369,14 +407,14 @@ impl<'a> Session<'a> {
                 self.watched = Vec::new();
                 reply.status("OK");
             }
-            (Chore::Script | Chore::Eval | Chore::EvalSha, _) => {
+            (Chore::Script | Chore::Eval | Chore::EvalSha | Chore::Info, _) => {
                 unreachable!("it has become work for the node")
             }
             (Chore::Hello, _) => self.hello(args, reply)?,
             (Chore::Client, _) => self.client(args, reply)?,
             (Chore::SlowLog, _) => observing::slow_log(self.shared, self.role(), args, reply)?,
+            (Chore::Latency, _) => observing::latency(args, reply)?,
             (Chore::Command, _) => commands::describe(args, reply)?,
-            (Chore::Info, _) => _ = reply.text(&info::info(self.shared, args)),
             (Chore::Config, _) => info::config(self.shared, args, reply)?,
         }
         Ok(())

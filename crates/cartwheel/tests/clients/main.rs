@@ -21,6 +21,7 @@ mod joins_versus_redis;
 mod journeys;
 mod known_issues;
 mod libraries;
+mod limited_tokens;
 mod listing;
 mod lone_node;
 mod lowering;

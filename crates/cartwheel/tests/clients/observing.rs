@@ -2,13 +2,15 @@
 
 use std::fs;
 
-use anyhow::{Result, ensure};
-use cartwheel_harness::{Cluster, Spec};
+use anyhow::{Context, Result, ensure};
+use cartwheel_admin_client::Metrics;
+use cartwheel_harness::{Cluster, Spec, wait_for};
 use serde_json::json;
 
 use crate::resp::Redis;
 use crate::security::{Guarded, new_token, wait_until_it_answers};
-use crate::{BINARY, NODE, assert_has, one_node, redis};
+use crate::stock::{Program, with_client};
+use crate::{BINARY, NODE, PATIENCE, assert_has, last_words, one_node, redis};
 
 #[test]
 fn each_command_counts_once_however_many_steps_it_has() -> Result<()> {
@@ -127,4 +129,47 @@ fn only_an_operator_sees_and_closes_another_tokens_connections() -> Result<()> {
         ensure!(shop.call("PING").is_err());
         Ok(())
     })
+}
+
+#[test]
+fn redis_exporter_reports_the_keys_and_the_commands() -> Result<()> {
+    const KEYS: u32 = 20_000;
+    let cluster = one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    for first in (0..KEYS).step_by(1000) {
+        let writes = (first..first + 1000).map(|it| format!("HINCRBY cart:{it} mug 1"));
+        redis.pipeline(&Vec::from_iter(writes))?;
+    }
+    assert!(
+        !redis.say("INFO")?.contains("Keyspace"),
+        "a client's handshake lists nothing"
+    );
+
+    let node = cluster.node(NODE).redis_addr;
+    let exporter = std::net::TcpListener::bind((node.ip(), 0))?.local_addr()?;
+    let _exporter = Program::start(with_client("prometheus-redis-exporter").args([
+        format!("--redis.addr=redis://{node}"),
+        format!("--web.listen-address={exporter}"),
+    ]))?;
+    let metric = |name: &str, labels: &[&str]| {
+        let page = last_words(exporter, "GET /metrics HTTP/1.0\r\n\r\n")?;
+        let (_, text) = page.split_once("\r\n\r\n").context("no body")?;
+        (Metrics::from(text.to_owned()).sum(name, labels))
+            .with_context(|| format!("no {name} in {text}"))
+    };
+    // A count that ran out of time is made again after a minute.
+    let keys = wait_for("a count of the keys", 3 * PATIENCE, || {
+        let keys = metric("redis_db_keys", &[])?;
+        ensure!(keys > 0.0);
+        Ok(keys)
+    })?;
+    assert!((keys / f64::from(KEYS) - 1.0).abs() < 0.15, "{keys}");
+    assert_eq!(metric("redis_up", &[])?, 1.0);
+    assert_has(redis.say("INFO stats")?, "total_error_replies:0");
+    assert_eq!(
+        metric("redis_commands_total", &["cmd=\"hincrby\""])?,
+        f64::from(KEYS)
+    );
+    assert_has(redis.say("INFO")?, &format!("db0:keys={keys},"));
+    Ok(())
 }

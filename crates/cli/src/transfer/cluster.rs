@@ -3,8 +3,8 @@
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
 use std::sync::Mutex;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -69,6 +69,8 @@ pub struct Cluster {
     /// Those above R, up to N.
     larger_quorums: RangeInclusive<usize>,
     pub hearing: Hearing,
+    /// A listing has said that the token is limited to some keys.
+    is_limited: AtomicBool,
     clock: Mutex<Option<Clock>>,
     /// The keys that have had a write which was degraded or got no answer. It may lie where reads do not see it.
     doubtful: Mutex<HashSet<Name>>,
@@ -133,6 +135,7 @@ impl ClusterOptions {
             allows_unsettled: self.allow_unsettled,
             larger_quorums: overview.shape.r + 1..=overview.shape.replicas,
             hearing: Hearing::Quorum,
+            is_limited: false.into(),
             clock: Mutex::default(),
             doubtful: Mutex::default(),
         })
@@ -175,12 +178,18 @@ impl Cluster {
         }
     }
 
+    pub fn has_listed_only_some_keys(&self) -> bool {
+        self.is_limited.load(Relaxed)
+    }
+
     pub fn list(&self, space: Space, cursor: u64) -> Result<Keys> {
         #[derive(Deserialize)]
         struct Page {
             keys: Vec<String>,
             next: Option<u64>,
             progress: f64,
+            #[serde(default)]
+            limited: bool,
         }
         let (path, name): (_, fn(Blob) -> Name) = match space {
             Space::Carts => ("carts", Name::Cart),
@@ -188,6 +197,7 @@ impl Cluster {
         };
         let path = format!("/v1/{path}?strict=true&count={BATCH_KEYS}&cursor={cursor}");
         let page: Page = self.get(&path, &["every_owner=true".into()])?;
+        self.is_limited.fetch_or(page.limited, Relaxed);
         let names = page
             .keys
             .iter()

@@ -54,6 +54,9 @@ struct Exported {
     /// It was made with `--allow-unsettled`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     may_lack_writes: bool,
+    /// The token is limited to some keys.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    limited: bool,
 }
 
 impl Export {
@@ -80,6 +83,7 @@ impl Export {
             records: revision.records,
             changed_since: revision.changed,
             may_lack_writes,
+            limited: cluster.has_listed_only_some_keys(),
         };
         // First, so that no later export can take it for its own.
         fs::remove_file(&progress)?;
@@ -90,6 +94,7 @@ impl Export {
             |Exported {
                  records,
                  changed_since,
+                 limited,
                  ..
              }| {
                 say!(
@@ -97,6 +102,9 @@ impl Export {
                     count(*records),
                     self.file.display()
                 );
+                if *limited {
+                    say!("The token is limited to some prefixes, so the file has no other keys.");
+                }
                 if may_lack_writes {
                     say!("It may lack writes that reads could not see.");
                 }
@@ -140,6 +148,7 @@ impl Export {
             records,
             changed_since: 0,
             may_lack_writes,
+            limited: false,
         };
         self.cluster.connection.show(&exported, |_| {
             say!(
