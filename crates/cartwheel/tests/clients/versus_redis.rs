@@ -535,12 +535,13 @@ const SAME_REPLIES: [&str; 23] = [
     "QUIT",
 ];
 /// Commands that describe the server, so that only the kinds of their replies can be the same.
-const SAME_KINDS: [&str; 5] = [
+const SAME_KINDS: [&str; 6] = [
     "HELLO",
     "INFO server",
     "CLIENT ID",
     "COMMAND COUNT",
     "SLOWLOG LEN",
+    "LATENCY LATEST",
 ];
 /// Commands that Redis has only in cluster mode.
 const CLUSTER_REPLIES: [&str; 5] = [
