@@ -362,7 +362,7 @@ impl Memory {
         self.writes += 1;
         self.was_ever_degraded |= !saved.is_on_quorum;
         let own = self.keys.entry(key.clone()).or_default();
-        std::hint::black_box(own.row.warm());
+        own.row.warm();
         // Any number of reads may each get a copy, in the memory that they have for a small row.
         own.is_only_dots |=
             own.row.cart_bytes_at_most() + saved.delta.cart_bytes_at_most() > SMALL_ROW_BYTES;

@@ -1,6 +1,7 @@
 //! The `cartwheel` command: one module for each subcommand.
 
 mod admit;
+mod allocator;
 mod dev;
 mod init;
 mod machine;
@@ -13,15 +14,6 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
-
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
-
-/// Has jemalloc ask for [huge pages](cartwheel_runtime::huge_pages). `MALLOC_CONF=thp:default` in the environment overrides it.
-// SAFETY: jemalloc defines this symbol weakly, as a pointer to a C string, for programs to override.
-#[allow(unsafe_code)]
-#[unsafe(export_name = "malloc_conf")]
-static ALLOCATOR_OPTIONS: &[u8; 11] = b"thp:always\0";
 
 /// A leaderless, always-writable store for shopping carts.
 #[derive(Parser)]

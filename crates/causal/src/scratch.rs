@@ -22,17 +22,3 @@ pub(crate) fn with_table<R>(length: usize, number: u32, work: impl FnOnce(&mut [
         }
     })
 }
-
-/// Reads something from each cache line at the start of a list, and from its last.
-#[inline(always)]
-pub(crate) fn touch<T>(list: &[T], read: impl Fn(&T) -> u64) -> u64 {
-    const LINE: usize = 64;
-    const MOST_LINES: usize = 12;
-    let step = (LINE / size_of::<T>()).max(1);
-    let (mut sum, mut place) = (list.last().map_or(0, &read), 0);
-    while place < list.len().min(MOST_LINES * step) {
-        sum ^= read(&list[place]);
-        place += step;
-    }
-    sum
-}

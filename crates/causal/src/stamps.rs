@@ -221,8 +221,8 @@ impl Stamps {
     }
 
     #[inline]
-    pub fn warm(&self) -> u64 {
-        crate::scratch::touch(&self.0, |it| it.1.made)
+    pub fn warm(&self) {
+        crate::prefetch(&self.0[..]);
     }
 
     pub fn edit(&mut self, edits: &Edits<Stamped>) {

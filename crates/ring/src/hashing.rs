@@ -99,6 +99,15 @@ pub(crate) fn table_hash(bytes: &[u8]) -> u64 {
 /// A map that is safe to index by strings of bytes that clients chose.
 pub type Map<K, V> = std::collections::HashMap<K, V, std::hash::BuildHasherDefault<TableHasher>>;
 
+/// For a map of what is under way, after a removal. One that a stall has made large would miss the processor's cache ever after.
+#[inline]
+pub fn tighten<K: Eq + std::hash::Hash, V>(map: &mut Map<K, V>) {
+    const ROOM: usize = 64;
+    if map.capacity() > 4 * (map.len() + ROOM) {
+        map.shrink_to(map.len() + ROOM);
+    }
+}
+
 /// Strings of bytes go through SipHash-1-3. Integers, which are ids or are hashes already, are only mixed.
 pub struct TableHasher(FoldHasher<'static>);
 

@@ -22,7 +22,7 @@ pub use awaits::Awaits;
 pub use datacenters::{
     Change, Datacenters, Extra, MAX_DATACENTERS, MAX_REPLICAS, Role, Step, Terms, Verb, quorums,
 };
-pub use hashing::{ClusterHasher, Domain, Map, TableHasher, TablesInUse, set_table_key};
+pub use hashing::{ClusterHasher, Domain, Map, TableHasher, TablesInUse, set_table_key, tighten};
 pub use key::{Key, KeyHash, MAX_KEY_BYTES, Partition, SLOTS, Space, WrongKeyLength, slot_of};
 pub use members::{BUCKETS, Incarnation, Member, Members, NodeId, Phase};
 pub use numbering::NumberClaim;

@@ -177,6 +177,7 @@ impl Convoys {
         (traffic.under_way, traffic.last_took) = (traffic.under_way - 1, now - convoy.left);
         if traffic.under_way == 0 && traffic.open.is_none() {
             self.traffic.remove(&convoy.hash);
+            cartwheel_ring::tighten(&mut self.traffic);
         } else if traffic.open.is_some() {
             self.tick(now);
         }

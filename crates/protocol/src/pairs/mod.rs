@@ -104,7 +104,7 @@ pub(crate) enum Covering {
 impl Pairs {
     /// Those whose disks must have a write too, if this node's copy is to make it full.
     pub fn promised(&self, partition: Partition) -> Promised {
-        (self.ties.get(partition)).map_or_else(Promised::new, Tie::promised)
+        self.ties.promised(partition)
     }
 
     pub fn has_promised(&self, partition: Partition) -> bool {
@@ -117,7 +117,7 @@ impl Pairs {
     }
 
     pub fn is_cover(&self, partition: Partition) -> bool {
-        self.ties.get(partition).is_some_and(Tie::is_cover)
+        self.ties.is_cover(partition)
     }
 
     pub fn covering(&self, partition: Partition) -> Covering {

@@ -7,25 +7,24 @@
 //! A decoded row is several times as large, so only the latest stay so, in a further quarter of the memory.
 
 use std::collections::VecDeque;
-use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cartwheel_causal::{Malformed, Row};
-use cartwheel_ring::{Key, Layout};
+use cartwheel_causal::{Malformed, Row, prefetch};
+use cartwheel_ring::{Key, Layout, Partition};
 use smallvec::SmallVec;
 
 use super::layout::{self, StoredRow};
+use super::slot_table::{Identified, SlotTable};
 use super::{Digest, RowId, Store, StoreUnavailable};
-use crate::Map;
 
 const SHARDS: usize = 256;
-/// What a slot costs beyond its bytes: its place in a half-full map, and what its allocation is rounded up by.
+/// What a slot costs beyond its bytes: its place in a half-full table, and what its allocation is rounded up by.
 const OVERHEAD: usize = 144;
 /// So many are let go together, so that their fetches from main memory overlap.
 const LET_GO_AT_ONCE: usize = 32;
 /// After so many lookups of other keys, a row has probably left the processor's caches.
-const LOOKUPS_TO_COOL: u32 = 1024;
+const LOOKUPS_TO_COOL: u16 = 1024;
 /// The decoded rows of the requests under way need about this much.
 const LEAST_DECODED_BYTES: usize = 2 << 20;
 
@@ -53,8 +52,12 @@ impl Keyed for &Key {
     }
 }
 
-#[derive(Default)]
+/// It fills one line of the processor's cache.
+#[repr(align(64))]
 pub(crate) struct Slot {
+    id: RowId,
+    /// Otherwise it is a free place in its table.
+    is_taken: bool,
     /// The value of the row's entry, or empty if there is none. It is written over in place.
     stored: Vec<u8>,
     digest: Digest,
@@ -65,8 +68,36 @@ pub(crate) struct Slot {
     generation: u8,
     /// The [`Keys::epoch`] in which it was made.
     epoch: u32,
-    /// [`Keys::hits`] as its decoded row was last asked for.
-    asked_at: u32,
+    /// The end of [`Keys::hits`] as its decoded row was last asked for.
+    asked_at: u16,
+}
+
+const _: () = assert!(size_of::<Slot>() == 64);
+
+impl Default for Slot {
+    fn default() -> Self {
+        Self {
+            id: RowId {
+                partition: Partition(0),
+                hash: Default::default(),
+            },
+            is_taken: false,
+            stored: Vec::new(),
+            digest: Digest::EMPTY,
+            decoded: None,
+            start: 0,
+            generation: 0,
+            epoch: 0,
+            asked_at: 0,
+        }
+    }
+}
+
+impl Identified for Slot {
+    #[inline]
+    fn id(&self) -> Option<RowId> {
+        self.is_taken.then_some(self.id)
+    }
 }
 
 impl Slot {
@@ -94,10 +125,11 @@ impl Slot {
         Key::from_bytes(StoredRow::of(&self.stored)?.key)
     }
 
-    fn warm(&self) -> u64 {
-        let bytes = self.stored.iter().step_by(64).take(6);
-        let row = self.decoded.as_deref().map_or(0, Row::warm);
-        bytes.fold(row, |sum, it| sum ^ u64::from(*it))
+    /// Fetches its bytes, and the part of its row that says where the others are.
+    #[inline]
+    fn warm(&self) {
+        prefetch(&self.stored[..]);
+        self.decoded.as_deref().inspect(|it| prefetch(*it));
     }
 
     fn has(&self, encoded: &[u8]) -> bool {
@@ -138,20 +170,9 @@ impl<'a> Entry<'a> {
     }
 }
 
-/// No client can predict the end of a key's hash, and no cursor shows it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Hashed(RowId);
-
-impl Hash for Hashed {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        let end = self.0.hash.last_chunk().expect("it has 12 bytes");
-        state.write_u64(u64::from_le_bytes(*end));
-    }
-}
-
 #[derive(Default)]
 struct Shard {
-    slots: Map<Hashed, Slot>,
+    slots: SlotTable<Slot>,
     generation: u8,
     young_bytes: usize,
     old_bytes: usize,
@@ -193,14 +214,20 @@ impl Keys {
     }
 
     /// Looks without counting as a use.
+    #[inline]
     pub fn peek(&self, id: RowId) -> Option<&Slot> {
-        let slot = self.shards[self.shard_of(id)].slots.get(&Hashed(id));
+        let slot = self.shards[self.shard_of(id)].slots.get(id);
         slot.filter(|it| it.is_current(self.epoch))
+    }
+
+    #[inline]
+    fn prefetch(&self, id: RowId) {
+        self.shards[self.shard_of(id)].slots.prefetch(id);
     }
 
     fn peek_mut(&mut self, id: RowId) -> Option<&mut Slot> {
         let shard = self.shard_of(id);
-        self.shards[shard].slots.get_mut(&Hashed(id))
+        self.shards[shard].slots.get_mut(id)
     }
 
     /// A slot's decoded row. Whoever changes it must then [put](Store::put_row) it.
@@ -213,13 +240,14 @@ impl Keys {
     fn touch(&mut self, id: RowId, is_for_its_row: bool) -> Option<bool> {
         let shard = self.shard_of(id);
         let shard = &mut self.shards[shard];
-        let slot = (shard.slots.get_mut(&Hashed(id))).filter(|it| it.is_current(self.epoch))?;
+        let slot = (shard.slots.get_mut(id)).filter(|it| it.is_current(self.epoch))?;
         self.hits += 1;
-        let (now, is_decoded) = (self.hits as u32, slot.decoded.is_some());
+        let (now, is_decoded) = (self.hits as u16, slot.decoded.is_some());
         if is_for_its_row
             && now.wrapping_sub(std::mem::replace(&mut slot.asked_at, now)) > LOOKUPS_TO_COOL
         {
-            std::hint::black_box(slot.warm());
+            slot.warm();
+            slot.decoded.as_deref().inspect(|it| it.warm());
         }
         if std::mem::replace(&mut slot.generation, shard.generation) != shard.generation {
             shard.old_bytes -= slot.cost();
@@ -232,13 +260,19 @@ impl Keys {
     fn put(&mut self, id: RowId, entry: &Entry, decoded: Option<Arc<Row>>) {
         let shard = self.shard_of(id);
         let shard = &mut self.shards[shard];
-        let slot = shard.slots.entry(Hashed(id)).and_modify(|slot| {
+        if let Some(slot) = shard.slots.get(id) {
             match slot.generation == shard.generation {
                 true => shard.young_bytes -= slot.cost(),
                 false => shard.old_bytes -= slot.cost(),
             }
-        });
-        let slot = slot.or_default();
+        } else {
+            shard.slots.insert(Slot {
+                id,
+                is_taken: true,
+                ..Slot::default()
+            });
+        }
+        let slot = shard.slots.get_mut(id).expect("it has one by now");
         let counted = slot.decoded.as_ref().map(|_| slot.decoded_cost());
         let length = entry.stored.len();
         if !(length..=2 * length).contains(&slot.stored.capacity()) {
@@ -274,6 +308,7 @@ impl Keys {
     fn count_decoded(&mut self, id: RowId, bytes: usize) {
         self.decoded_bytes += bytes;
         while self.decoded_bytes > self.most_decoded_bytes && !self.decoded.is_empty() {
+            (self.decoded.iter().take(LET_GO_AT_ONCE)).for_each(|it| self.prefetch(it.0));
             let rows: [_; LET_GO_AT_ONCE] = std::array::from_fn(|_| {
                 let (oldest, counted) = self.decoded.pop_front()?;
                 self.decoded_bytes -= counted;
@@ -282,12 +317,7 @@ impl Keys {
                     .decoded
                     .take()
             });
-            std::hint::black_box(
-                rows.iter()
-                    .flatten()
-                    .map(|it| it.run_count())
-                    .sum::<usize>(),
-            );
+            rows.iter().flatten().for_each(|it| prefetch::<Row>(it));
         }
         self.decoded.push_back((id, bytes));
     }
@@ -307,7 +337,7 @@ impl Shard {
     /// Drops the old slots and begins a new generation, if the young ones take more than this.
     fn sweep_beyond(&mut self, bytes: usize) {
         if self.young_bytes > bytes {
-            (self.slots).retain(|_, slot| slot.generation == self.generation);
+            (self.slots).retain(|slot| slot.generation == self.generation);
             self.old_bytes = std::mem::take(&mut self.young_bytes);
             self.generation = self.generation.wrapping_add(1);
         }
@@ -345,19 +375,49 @@ impl Store {
         Ok(false)
     }
 
-    /// Has the processor fetch some keys' slots from main memory together, which takes little longer than for one. It reads no disk.
+    /// Has the processor fetch some keys' slots and rows from main memory together, which takes little longer than for one. It reads no disk.
     pub fn warm(&self, keys: impl IntoIterator<Item = impl Keyed>) {
-        const AT_ONCE: usize = 16;
-        let mut ids = keys.into_iter().map(|it| self.id_of(it)).peekable();
-        while ids.peek().is_some() {
-            // Each loop is short, so that the processor runs ahead to its next loads.
-            let ids = SmallVec::<[_; AT_ONCE]>::from_iter(ids.by_ref().take(AT_ONCE));
-            let slots = SmallVec::<[_; AT_ONCE]>::from_iter(
-                ids.iter().filter_map(|it| self.keys.peek(*it)),
-            );
-            let rows = slots.iter().filter_map(|it| it.decoded.as_deref());
-            std::hint::black_box(rows.fold(0, |sum, it| sum ^ it.warm_in_part()));
-            std::hint::black_box(slots.iter().fold(0, |sum, it| sum ^ it.warm()));
+        self.warm_with(keys, false);
+    }
+
+    /// The same for rows that are about to change, with their leaves.
+    pub fn warm_for_merges(&self, keys: impl IntoIterator<Item = impl Keyed>) {
+        self.warm_with(keys, true);
+    }
+
+    /// Each pass goes by what the one before has fetched.
+    fn warm_with(&self, keys: impl IntoIterator<Item = impl Keyed>, has_leaves: bool) {
+        const AT_ONCE: usize = 32;
+        let mut keys = keys.into_iter().peekable();
+        while keys.peek().is_some() {
+            let mut found = SmallVec::<[(RowId, Option<&Slot>); AT_ONCE]>::new();
+            for id in keys.by_ref().take(AT_ONCE).map(|it| self.id_of(it)) {
+                self.keys.prefetch(id);
+                if has_leaves {
+                    self.trees.warm(id.partition);
+                }
+                found.push((id, None));
+            }
+            for (id, slot) in &mut found {
+                *slot = self.keys.peek(*id).inspect(|it| it.warm());
+                if has_leaves {
+                    (self.trees).warm_leaf(id.partition, layout::position_in(&id.hash));
+                }
+            }
+            let rows = found.iter().filter_map(|it| it.1?.decoded.as_deref());
+            rows.for_each(Row::warm);
+        }
+    }
+
+    /// Gives a key an empty slot if its leaf has no rows, which spares a search of the disk. That is usual for a hint.
+    pub fn note_if_absent(&mut self, id: RowId) {
+        if self.keys.peek(id).is_none()
+            && self.is_open()
+            && !self.unloading.is_in(id.partition)
+            && (self.trees).has_empty_branch(id.partition, layout::position_in(&id.hash))
+        {
+            let entry = Entry::of(&self.layout, id, None).expect("no row makes sense");
+            self.keys.put(id, &entry, None);
         }
     }
 
@@ -464,8 +524,6 @@ impl Store {
 
 #[cfg(test)]
 mod tests {
-    use cartwheel_ring::Partition;
-
     use super::*;
 
     fn id(number: usize) -> RowId {

@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 
 use bytes::{BufMut, BytesMut};
+use cartwheel_causal::prefetch;
 use cartwheel_disk::Edit;
 use cartwheel_ring::Partition;
 
@@ -59,12 +60,47 @@ struct Leaf {
     sum: Sum,
 }
 
+/// The sums of a tree's branches. Most partitions have far fewer rows than branches, so only those that have had a row take room.
+#[derive(Clone, Default)]
+struct Sums {
+    /// A bit for each branch.
+    present: [u64; BRANCHES / 64],
+    sums: Vec<Sum>,
+}
+
+impl Sums {
+    /// Its place, or else the one that it would take.
+    #[inline]
+    fn find(&self, branch: usize) -> Result<usize, usize> {
+        let (word, bit) = (self.present[branch / 64], 1 << (branch % 64));
+        let before = self.present[..branch / 64].iter().map(|it| it.count_ones());
+        let place = (before.sum::<u32>() + (word & (bit - 1)).count_ones()) as usize;
+        if word & bit != 0 {
+            Ok(place)
+        } else {
+            Err(place)
+        }
+    }
+
+    fn get(&self, branch: usize) -> Sum {
+        (self.find(branch)).map_or_else(|_| Sum::default(), |place| self.sums[place])
+    }
+
+    fn get_mut(&mut self, branch: usize) -> &mut Sum {
+        let place = self.find(branch).unwrap_or_else(|place| {
+            self.present[branch / 64] |= 1 << (branch % 64);
+            self.sums.insert(place, Sum::default());
+            place
+        });
+        &mut self.sums[place]
+    }
+}
+
 #[derive(Clone, Default)]
 struct Tree {
     root: Digest,
     rows: u64,
-    /// Empty while the partition has no rows.
-    branches: Vec<Sum>,
+    branches: Sums,
     /// By branch, once any has been divided. One that has not has none here.
     leaves: Vec<Vec<Leaf>>,
 }
@@ -89,8 +125,7 @@ fn place_among(leaves: &[Leaf], position: u32) -> Option<usize> {
 impl Tree {
     fn branch(&self, position: u32) -> (HashRange, Sum) {
         let stretch = HashRange::between(start_of_branch(position), end_of_branch(position));
-        let sum = self.branches.get(branch_of(position));
-        (stretch, sum.copied().unwrap_or_default())
+        (stretch, self.branches.get(branch_of(position)))
     }
 
     fn leaf(&self, position: u32) -> (HashRange, Sum) {
@@ -116,9 +151,9 @@ impl Tree {
             digest: change.0,
             rows: rows as u32,
         };
-        self.branches.resize(BRANCHES, Sum::default());
         let branch = branch_of(position);
-        self.branches[branch] = self.branches[branch].plus(sum);
+        let total = self.branches.get_mut(branch);
+        *total = total.plus(sum);
         if let Some(leaves) = self.leaves.get_mut(branch)
             && let Some(at) = place_among(leaves, position)
         {
@@ -176,6 +211,24 @@ impl MerkleTrees {
 
     pub fn rows(&self, partition: Partition) -> u64 {
         self.trees[partition.index()].rows
+    }
+
+    pub fn has_empty_branch(&self, partition: Partition, position: u32) -> bool {
+        self.trees[partition.index()].branch(position).1 == Sum::default()
+    }
+
+    #[inline]
+    pub fn warm(&self, partition: Partition) {
+        prefetch(&self.trees[partition.index()]);
+    }
+
+    /// Call some time after [`Self::warm`].
+    #[inline]
+    pub fn warm_leaf(&self, partition: Partition, position: u32) {
+        let (tree, branch) = (&self.trees[partition.index()], branch_of(position));
+        let (Ok(place) | Err(place)) = tree.branches.find(branch);
+        tree.branches.sums.get(place).inspect(|it| prefetch(*it));
+        tree.leaves.get(branch).inspect(|it| prefetch(*it));
     }
 
     /// The digest and number of the rows in a stretch, unless it cuts through a leaf that has rows.
@@ -289,14 +342,13 @@ impl MerkleTrees {
         let mut new = trees.trees.into_iter().next().unwrap_or_default();
         let tree = &mut self.trees[partition.index()];
         for it in [&mut *tree, &mut new] {
-            it.branches.resize(BRANCHES, Sum::default());
             it.leaves.resize(BRANCHES, Vec::new());
         }
         (self.overgrown).retain(|(it, first)| *it != partition || !stretch.contains(*first));
         let overgrown = trees.overgrown.into_iter();
         (self.overgrown).extend(overgrown.map(|(_, first)| (partition, first)));
         for branch in branch_of(stretch.first())..=branch_of(stretch.last()) {
-            std::mem::swap(&mut tree.branches[branch], &mut new.branches[branch]);
+            *tree.branches.get_mut(branch) = new.branches.get(branch);
             std::mem::swap(&mut tree.leaves[branch], &mut new.leaves[branch]);
             let leaves = tree.leaves[branch].iter().chain(&new.leaves[branch]);
             let firsts = leaves
@@ -304,8 +356,8 @@ impl MerkleTrees {
                 .chain([(branch as u32) << BRANCH_SHIFT]);
             self.changed.extend(firsts.map(|it| (partition, it)));
         }
-        tree.root = Digest::of_all(tree.branches.iter().map(|it| Digest(it.digest)));
-        tree.rows = tree.branches.iter().map(|it| u64::from(it.rows)).sum();
+        tree.root = Digest::of_all(tree.branches.sums.iter().map(|it| Digest(it.digest)));
+        tree.rows = tree.branches.sums.iter().map(|it| u64::from(it.rows)).sum();
         if tree.rows == 0 {
             *tree = Tree::default();
         }
@@ -342,24 +394,21 @@ impl MerkleTrees {
         self.changed.sort_unstable();
         self.changed.dedup();
         let mut bytes = BytesMut::with_capacity(self.changed.len() * STORED_LEAF_BYTES);
-        // In a loop of their own, the fetches from main memory overlap.
-        let find = |(partition, first): (Partition, u32)| {
-            (partition, first, self.trees[partition.index()].leaf(first))
-        };
-        let leaves = Vec::from_iter(self.changed.drain(..).map(find));
-        leaves
-            .into_iter()
-            .map(move |(partition, first, (leaf, sum))| {
-                layout::put_leaf(&mut bytes, partition, first);
-                let key = bytes.split().freeze();
-                if leaf.first() != first || sum.rows == 0 {
-                    return Edit::Delete { key };
-                }
-                bytes.put_u64_le(sum.digest);
-                bytes.put_u32_le(sum.rows);
-                let value = bytes.split().freeze();
-                Edit::Put { key, value }
-            })
+        self.changed.iter().for_each(|it| self.warm(it.0));
+        (self.changed.iter()).for_each(|it| self.warm_leaf(it.0, it.1));
+        let trees = &self.trees;
+        self.changed.drain(..).map(move |(partition, first)| {
+            let (leaf, sum) = trees[partition.index()].leaf(first);
+            layout::put_leaf(&mut bytes, partition, first);
+            let key = bytes.split().freeze();
+            if leaf.first() != first || sum.rows == 0 {
+                return Edit::Delete { key };
+            }
+            bytes.put_u64_le(sum.digest);
+            bytes.put_u32_le(sum.rows);
+            let value = bytes.split().freeze();
+            Edit::Put { key, value }
+        })
     }
 }
 

@@ -150,6 +150,7 @@ impl Issuer {
             *outstanding = outstanding.past_tips_of(row);
             if outstanding.is_empty() {
                 self.outstanding.remove(key);
+                cartwheel_ring::tighten(&mut self.outstanding);
             }
         }
     }

@@ -9,7 +9,7 @@
 
 use cartwheel_causal::{Field, Row, Span};
 use cartwheel_channel::Fate;
-use cartwheel_ring::{Key, NodeId};
+use cartwheel_ring::{Key, NodeId, tighten};
 use smallvec::SmallVec;
 
 use super::witnesses::Step;
@@ -127,6 +127,8 @@ impl Offers {
     fn remove(&mut self, asker: Asker) -> Option<Open> {
         let offer = self.open.remove(&asker)?;
         withdraw(&mut self.promised, &offer.key, asker);
+        tighten(&mut self.open);
+        tighten(&mut self.promised);
         Some(offer)
     }
 

@@ -64,7 +64,7 @@ impl Saving {
     pub fn end_turn(&mut self, turn: &mut Turn, numbering: &mut Numbering) {
         let (mut arrived, mut open) = (std::mem::take(&mut self.arrived), Vec::new());
         arrived.sort_by(|(_, a), (_, b)| a.delta.parcel.key.cmp(&b.delta.parcel.key));
-        (turn.store).warm(arrived.iter().map(|(_, it)| &it.delta.parcel.key));
+        (turn.store).warm_for_merges(arrived.iter().map(|(_, it)| &it.delta.parcel.key));
         let (mut saves, mut follows_its_key) = (arrived.drain(..).peekable(), false);
         while let Some((asker, mut save)) = saves.next() {
             let mut riders: SmallVec<[_; 1]> = smallvec![rider(asker, &save)];
@@ -200,6 +200,8 @@ impl Saving {
             self.writes -= shipment.writes().len();
             self.bytes -= shipment.bytes();
             self.shipments.remove(&id);
+            cartwheel_ring::tighten(&mut self.shipments);
+            cartwheel_ring::tighten(&mut self.shared.unsaved);
         }
     }
 

@@ -46,7 +46,7 @@ impl Replica {
         }
         // A home has only just looked at them.
         if from != turn.me {
-            turn.store.warm(loads.iter().map(|it| &it.delta.parcel.key));
+            (turn.store).warm_for_merges(loads.iter().map(|it| &it.delta.parcel.key));
         }
         let (clock, mut refusals) = (turn.time().time, Vec::new());
         let mut merged = SmallVec::<[Merged; 1]>::new();
@@ -151,8 +151,15 @@ impl Replica {
             turn.counters.declined_malformed += 1;
             return Ok(Err(CopyNews::Rejected));
         };
+        let (id, is_hint) = (
+            turn.store.id_of(key),
+            !turn.partitions.of(partition).is_owner,
+        );
+        if is_hint {
+            turn.store.note_if_absent(id);
+        }
         if checks.may_follow_a_merge
-            && let copy = turn.store.row(key)?
+            && let copy = turn.store.row(id)?
             && copy.has_moves()
             && let spared = Moves::of(&copy).sparing(row)
             && !spared.is_empty()
@@ -168,14 +175,13 @@ impl Replica {
         if let Some(report) = report {
             remark.report = report.news(turn, key, row)?;
         }
-        let copy = turn.store.row(key)?;
+        let copy = turn.store.row(id)?;
         let is_doubted = *is_doubted || expiry::doubts(&copy, row, *belief, || clock);
         remark.outline = is_doubted.then(|| Box::new(expiry::outline(&copy)));
         let is_amended = (row.live_stamps()).any(|(.., it)| it.is_some_and(|it| it.is_amended));
         let followed = is_amended.then(|| expiry::with_followers(&copy, row.clone()));
         drop(copy);
         let merged = turn.merge(parcel, followed.as_ref().unwrap_or(row), &aliases)?;
-        let is_hint = !turn.partitions.of(partition).is_owner;
         if terms.has_stand_in {
             turn.store.note_delta(parcel, &merged, is_hint);
         }
