@@ -35,8 +35,8 @@ Such a read is now degraded, or refused if it is strict. It cannot hide the cart
 
 A read takes 8.8 s in a cut. A write with its context adds a line, with a lifetime of 3 s, and the lines are still there after the heal.
 
-We had guessed that they stayed because the lifetime counted from the read's start. But a deadline takes every line that it saw, whenever that was made. This one was *void*: the other side had replaced two deadlines meanwhile, and so left a [flag and drops](../flags-and-drops.md) that it did not list. The manual says that such a deadline drops.
-The checker knew of no such case. It now excuses it, if a degraded write may have ended an earlier deadline beyond a cut that lasted until this one was saved.
+We had guessed that they stayed because the lifetime counted from the read's start. But a deadline takes every line that it saw, whenever that was made. This one was *void*: the other side had replaced two deadlines meanwhile, and so left a [flag and drops](../flags-and-drops.md) that it did not list. The manual said that a deadline drops if it has missed the dropping of another. A second renewal leaves the same sign, as it did in 0.3.0, and the manual now says so.
+The checker knew of no such case. It now excuses it, if a degraded write may have ended an earlier deadline beyond a cut between their nodes that lasted until this one was saved.
 
 The wrong guess was a bug of its own. The read's node and a neighbour gave their clocks at once, and outvoted the owner that answered 8.8 s later. So the lifetime was over as it was given, and but for the flag would have taken a line that came 5 s after it.
 A read that has taken over 0.1 s now takes its node's clock anew. The test is `a_lifetime_counts_from_the_end_of_a_slow_read`.

@@ -503,12 +503,13 @@ impl<'h> Cart<'h> {
         })
     }
 
-    /// Whether a degraded write may have ended an earlier deadline, beyond a cut that lasted until this one was saved. This one is
+    /// Whether a degraded write may have ended an earlier deadline, beyond a cut between their nodes that lasted until this one was saved. This one is
     /// then void.
     fn may_have_missed_a_drop(&self, deadline: &Operation) -> bool {
         let is_out_of_reach = |write: &Operation| {
             self.history.faults.iter().any(|it| {
-                matches!(it.kind, FaultKind::Cut { .. })
+                matches!(&it.kind, FaultKind::Cut { from, to }
+                    if from.contains(&write.coordinator) && to.contains(&deadline.coordinator))
                     && it.start <= write.end
                     && it.end >= deadline.end
             })
