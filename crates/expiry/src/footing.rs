@@ -76,10 +76,28 @@ impl Lifetime {
 
     /// The drops in the `copies` that it is being saved on, if it has yet to list any of them.
     pub fn drops_to_list(&self, copies: &Row) -> Option<Row> {
-        let is_behind = !self.is_blank() && self.has_missed(Sign::Drop, copies);
-        let drops = is_behind.then(|| Sign::Drop.all_in(copies))?;
+        let coming = self.coming_drops(copies);
+        let is_behind = self.has_missed(Sign::Drop, copies) || !coming.is_empty();
+        let drops =
+            (is_behind && !self.is_blank()).then(|| Sign::Drop.all_in(copies).merge(&coming))?;
         Some(Sign::Drop.only_on(&drops, copies, &Row::default()))
             .filter(|it| !self.hidden.covers(it))
+    }
+
+    /// Those on the deadlines whose lines have all ended, and whose flags it has missed. The removal's second round may yet drop them.
+    fn coming_drops(&self, copies: &Row) -> Row {
+        if !self.has_missed(Sign::Flag, copies) {
+            return Row::default();
+        }
+        let (ended, flags) = (copies.ended(), Sign::Flag.all_in(copies));
+        let late = Self::all_in(copies).filter(|(dots, it)| {
+            let flag = Sign::Flag.on(&Row::killing([*dots]));
+            !it.covered.is_empty()
+                && it.covered.without(&ended).is_empty()
+                && flags.covers(&flag)
+                && !self.hidden.covers(&flag)
+        });
+        Sign::Drop.on(&Row::killing(late.map(|(dots, _)| dots)))
     }
 
     /// A string's deadline never is, since a login must end.

@@ -675,6 +675,26 @@ fn a_line_expires_with_its_own_deadline_although_a_checkout_turns_up_after_its_r
     assert_eq!(cluster.shows(large, &key), "nothing");
 }
 
+/// No write is degraded. The first deadline crosses the removal of the mug, whose second round drops it only after the second is saved.
+#[test]
+fn a_line_expires_with_its_own_deadline_although_an_earlier_one_has_raced_with_a_checkout() {
+    let (mut cluster, key, [a, b]) = (cluster_of(1), cart("k"), [0, 1]);
+    cluster.save(a, &key, add("mug", 1));
+    cluster.run_for(seconds(1));
+    let read = cluster.read_time(b, &key);
+    cluster.begin(a, &key, remove(read, "mug"));
+    let first = cluster.begin(b, &key, expire(read, Some(seconds(30))));
+    cluster.hold(move |item| item.to == a && item.confirms_disk());
+    cluster.wait(first);
+    cluster.save(b, &key, pen_for_a_minute(read));
+    cluster.release();
+    cluster.run_for(seconds(1));
+    assert!(!Sign::Drop.all_in(&cluster.stored(b, &key)).is_empty());
+    assert_eq!(cluster.shows(b, &key), "1 pen");
+    cluster.run_for(seconds(60));
+    assert_eq!(cluster.shows(b, &key), "nothing");
+}
+
 /// The owners that save it have the drop, and get a flag only at the heal.
 #[test]
 fn a_line_expires_with_its_own_deadline_although_its_degraded_read_missed_a_checkout() {
