@@ -23,7 +23,8 @@ const OBJECT_GUESS_BYTES: usize = 64 << 10;
 /// The size that is first expected of each of many rows, and the most that they may have in all.
 const GUESSED_ROW_BYTES: usize = 2 << 10;
 const MOST_BYTES_TOGETHER: usize = 32 << 20;
-const READS_AT_ONCE: usize = 16;
+/// Their memory is reserved already, and each further batch costs a round trip between data centers.
+const READS_AT_ONCE: usize = 256;
 const HINTS: usize = 4096;
 
 /// A row is held encoded and decoded, and then as a reply.
