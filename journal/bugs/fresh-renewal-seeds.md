@@ -40,3 +40,14 @@ The checker knew of no such case. It now excuses it, if a degraded write may hav
 
 The wrong guess was a bug of its own. The read's node and a neighbour gave their clocks at once, and outvoted the owner that answered 8.8 s later. So the lifetime was over as it was given, and but for the flag would have taken a line that came 5 s after it.
 A read that has taken over 0.1 s now takes its node's clock anew. The test is `a_lifetime_counts_from_the_end_of_a_slow_read`.
+
+## Further seeds
+
+Those from 100,000 on, in every family, found three more in 6,000. All were among the 1,000 for renewals.
+
+**4000000100606: a deadline is void although no write was degraded.** A deadline crossed the removal of the cart's only line, and so flagged itself. A second deadline, from an older read, was saved with a new line. Only then did the removal's slow second round drop the first. The second had missed a flag and a drop, so its line never expired.
+Its replicas had shown it the flag, and a deadline whose lines had all ended. Its [addendum](a-line-outlives-its-own-deadline.md) now lists that one's drop in advance, as a renewal does for the deadlines that it replaces. If the flag too comes only afterwards, the deadline is still void, and the cart stays until its next.
+
+**4000000100899** is the void deadline of 601 again.
+
+**4000000100735: a read misses a degraded write, 2.4 s after a heal.** The link had turned very slow during the cut, and was full too. Its first packet came back after the read had begun, so this is [forced](../../docs/impossible.md#a-read-can-miss-a-degraded-write-just-after-a-link-turns-very-slow). The simulator's excuse counts a link's first round trip from when it slowed, even in a cut. We left that as strict as it was.

@@ -686,7 +686,7 @@ fn a_line_expires_with_its_own_deadline_although_an_earlier_one_has_raced_with_a
     let first = cluster.begin(b, &key, expire(read, Some(seconds(30))));
     cluster.hold(move |item| item.to == a && item.confirms_disk());
     cluster.wait(first);
-    cluster.hold(move |item| item.to == a && (item.confirms_disk() || item.carries_write()));
+    cluster.hold(move |item| item.to == a && item.carries_write());
     cluster.save(b, &key, pen_for_a_minute(read));
     cluster.release();
     cluster.run_for(seconds(1));
