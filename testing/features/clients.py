@@ -109,7 +109,9 @@ class Episode:
         key, query = key or self.key, self.rng.choice(["", "?strict=true"]) if query is None else query
         op = self.note(await http(self.pick, "GET", f"/v1/carts/{key}{query}"), key=key, reads=True, strict="strict" in query)
         if op["st"] == "ok":
-            op["shows"] = marks_of_cart(self.type, op["ans"])
+            # A degraded read may find a line's adds on an owner that has missed its first write.
+            lacks_base = self.type == "line" and op["deg"] and 0 < op["ans"]["items"].get("n", 0) < BASE // 2
+            op["shows"] = digits("n", op["ans"]["items"]["n"], "line") if lacks_base else marks_of_cart(self.type, op["ans"])
         return op
 
     async def look(self):
