@@ -20,6 +20,8 @@ const FIRST_LOOK: Duration = Duration::from_millis(300);
 const LULL: Duration = Duration::from_millis(1500);
 /// Ports are promised within five seconds of a start. After a long outage, the node then has no vote yet.
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
+/// It waits only for its neighbours from then on. They began a little later if they had more of their logs to read.
+const LONGEST_CATCHING_UP: Duration = Duration::from_millis(3600);
 
 /// So many neighbours stand for the data center. One that has owed a pong for so long is not running.
 const NEIGHBOURS_WATCHED: usize = 8;
@@ -115,7 +117,9 @@ impl Wait {
                 Stage::CatchingUp
             }
             _ if now >= LONGEST_WAIT.min(self.was_busy + LULL) => Stage::Over,
-            Stage::CatchingUp if !seen.has_caught_up => Stage::CatchingUp,
+            Stage::CatchingUp if !seen.has_caught_up && now < LONGEST_CATCHING_UP => {
+                Stage::CatchingUp
+            }
             _ if self.is_whole_site && seen.closed_neighbours > 0 => Stage::AwaitingNeighbours,
             _ => Stage::Over,
         };
@@ -152,6 +156,14 @@ mod tests {
     }
 
     #[test]
+    fn nodes_that_have_not_caught_up_open_together_too() {
+        let with_a_late_neighbour = |tenth, it: &mut Seen| {
+            (it.has_caught_up, it.closed_neighbours) = (false, usize::from(tenth < 38));
+        };
+        assert_eq!(opens_after(with_a_late_neighbour), 38);
+    }
+
+    #[test]
     fn a_node_beside_an_open_one_waits_only_for_itself() {
         assert_eq!(opens_after(|_, it| it.open_neighbours = 1), 25);
     }
@@ -164,7 +176,7 @@ mod tests {
 
     #[test]
     fn no_node_waits_for_ever_for_a_vote_or_a_neighbour() {
-        assert_eq!(opens_after(|_, it| it.has_caught_up = false), 40);
+        assert_eq!(opens_after(|_, it| it.has_caught_up = false), 36);
         assert_eq!(opens_after(|_, it| it.closed_neighbours = 1), 40);
     }
 }
