@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
+use std::mem;
 use std::ops::{ControlFlow, Range};
 
 use bytes::{Buf, BufMut};
@@ -21,6 +22,9 @@ use crate::patch;
 /// What the table and the order spend on an entry, their spare room included.
 const ENTRY_BYTES: usize = 60;
 const MAX_SPARE_BYTES: usize = 16 << 10;
+/// A larger buffer gets all the room that it can need. That costs nothing until it is touched, while copying one that is half full
+/// has taken 70 ms. See `journal/flushes-in-idle-time.md`.
+const SMALL_BYTES: usize = 256 << 10;
 
 /// An [`Edit`] that borrows its bytes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -65,6 +69,12 @@ pub struct Buffer {
     /// Each key, followed by its [`Slot`] and its first value. One fetch from memory then brings all three.
     bytes: Vec<u8>,
     range_bytes: usize,
+}
+
+/// Larger copies of the parts of a buffer that need them.
+pub struct Room {
+    entries: Option<HashTable<Entry>>,
+    bytes: Option<Vec<u8>>,
 }
 
 #[derive(Clone)]
@@ -135,13 +145,20 @@ impl Buffer {
     pub fn successor(&self) -> Self {
         Self {
             entries: HashTable::with_capacity(self.entries.len()),
-            bytes: Vec::with_capacity(self.bytes.len() / 4 * 5),
+            bytes: Vec::with_capacity(match self.bytes.len() {
+                small @ ..=SMALL_BYTES => small,
+                _ => self.bytes.capacity(),
+            }),
             ..Self::default()
         }
     }
 
-    /// A copy with room for these changes and more, unless this has enough.
-    pub fn with_room_for<'a>(&self, changes: impl Iterator<Item = Change<'a>>) -> Option<Self> {
+    /// For these changes and more. It will be flushed before it has `full_bytes`.
+    pub fn room_for<'a>(
+        &self,
+        changes: impl Iterator<Item = Change<'a>>,
+        full_bytes: usize,
+    ) -> Room {
         let (mut entries, mut bytes) = (self.entries.len(), self.bytes.len());
         for change in changes {
             entries += 1;
@@ -152,22 +169,29 @@ impl Buffer {
                     Change::DeleteRange { .. } => 0,
                 };
         }
-        if entries <= self.entries.capacity() && bytes <= self.bytes.capacity() {
-            return None;
-        }
-        let mut copy = Self {
-            entries: HashTable::with_capacity(entries.max(self.entries.capacity())),
-            hasher: self.hasher.clone(),
-            order: self.order.clone(),
-            deleted_ranges: self.deleted_ranges.clone(),
-            bytes: Vec::with_capacity((bytes / 2 * 3).max(self.bytes.capacity())),
-            range_bytes: self.range_bytes,
+        let more_entries = || {
+            let mut copy = HashTable::with_capacity(entries);
+            for entry in &self.entries {
+                copy.insert_unique(widen(entry.hash), entry.clone(), |it| widen(it.hash));
+            }
+            copy
         };
-        copy.bytes.extend_from_slice(&self.bytes);
-        for entry in &self.entries {
-            (copy.entries).insert_unique(widen(entry.hash), entry.clone(), |it| widen(it.hash));
+        let more_bytes = || {
+            let least = usize::from(bytes > SMALL_BYTES) * full_bytes;
+            let mut copy = Vec::with_capacity(least.max(bytes / 2 * 3));
+            copy.extend_from_slice(&self.bytes);
+            copy
+        };
+        Room {
+            entries: (entries > self.entries.capacity()).then(more_entries),
+            bytes: (bytes > self.bytes.capacity()).then(more_bytes),
         }
-        Some(copy)
+    }
+
+    /// It must not have changed since it gave the `room`, which is left with the memory to free.
+    pub fn move_into(&mut self, room: &mut Room) {
+        (room.entries.iter_mut()).for_each(|it| mem::swap(&mut self.entries, it));
+        (room.bytes.iter_mut()).for_each(|it| mem::swap(&mut self.bytes, it));
     }
 
     /// Roughly the memory it takes.
@@ -374,9 +398,10 @@ mod tests {
         let (mut buffer, mut copies) = (Buffer::default(), 0);
         for number in 0..100_000_u32 {
             let (key, value) = (&number.to_be_bytes()[..], &[7; 100][..]);
-            if let Some(larger) = buffer.with_room_for([Change::Put { key, value }].into_iter()) {
-                (buffer, copies) = (larger, copies + 1);
-            }
+            let mut more = buffer.room_for([Change::Put { key, value }].into_iter(), 32 << 20);
+            copies += usize::from(more.entries.is_some()) + usize::from(more.bytes.is_some());
+            buffer.move_into(&mut more);
+            assert!(more.bytes.is_none_or(|old| old.len() < 2 * SMALL_BYTES));
             let room = (buffer.entries.capacity(), buffer.bytes.capacity());
             buffer.apply(Change::Put { key, value });
             assert_eq!((buffer.entries.capacity(), buffer.bytes.capacity()), room);

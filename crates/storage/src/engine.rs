@@ -245,16 +245,11 @@ impl Engine {
 
         // The node's thread waits for this lock, so the buffer is moved, and its old memory freed, outside it.
         let buffers = self.layers.buffers.read();
-        let mut spare = buffers.filling.with_room_for(changes.clone());
-        let hashes = spare
-            .as_ref()
-            .unwrap_or(&buffers.filling)
-            .prepare(changes.clone());
+        let mut room = (buffers.filling).room_for(changes.clone(), self.write_buffer_bytes / 4 * 5);
+        let hashes = buffers.filling.prepare(changes.clone());
         drop(buffers);
         let mut buffers = self.layers.buffers.write();
-        if let Some(larger) = &mut spare {
-            mem::swap(&mut buffers.filling, larger);
-        }
+        buffers.filling.move_into(&mut room);
         (changes.zip(hashes)).for_each(|(change, hash)| buffers.filling.apply_hashed(change, hash));
         buffers.committed_bytes += (writer.log.bytes_since_switch() - start) as u64;
         buffers.stalled_commits += u64::from(stalled);
