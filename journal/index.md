@@ -205,7 +205,6 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [Storms on the new data path](storms-on-the-new-path.md): probes and sweeps filled the links, so a node's probes share a ration and a large cluster is seldom swept.
 - [Two storms fed on holders](storms-that-fed-on-holders.md): a hot key's writes stay with its owners, and a founding's reads ask only those.
 - [Every test is a job in one pool, and tests with real clocks have cores of their own](test-pool.md): every test is a job, longest first, and those with real clocks have cores of their own.
-- [The journal's words](words.md).
 - [Tests that ask for less since the fixes of level 12](looser-tests-at-level-12.md) (open).
 - [A slow pong gives links their patience at once](presumed-round-trips.md): one round trip at any size of cluster, where it took three.
 - [What no store can do: the proofs](proofs.md): each trigger of the known issues against its argument, and two that the arguments did not cover.
@@ -218,6 +217,7 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [What a holder costs does not grow with how much it holds, or with how many others do](crowds-of-holders.md): a state sends each list of partitions once, and a read no longer takes the cube of its holders.
 - [What a search of features in every mode found](features-in-every-mode.md) (fixed): a clock that had jumped, two wrong words of the feed, and two races of checkouts.
 - [Tests that ask for less at level 13](looser-tests-at-level-13.md) (open).
+- [The journal's words](words.md).
 
 ## Speed and scale
 

@@ -4,9 +4,9 @@ topic: Testing
 
 # The journal's words
 
-*2027-01-08. Status: current.*
+*2027-01-10. Status: current.*
 
-[Concepts](../docs/concepts.md) introduces the main ideas in order. This page has the words of the code and the journal, as of 2027-01-08. [The manual's glossary](../docs/glossary.md) has a user's.
+[Concepts](../docs/concepts.md) introduces the main ideas in order. This page has the words of the code and the journal. [The manual's glossary](../docs/glossary.md) has a user's.
 [The map to the Dynamo paper](../docs/dynamo.md) relates them to the paper's, and [a few words](#words-with-two-meanings) still have two meanings.
 
 ## Replication
@@ -17,21 +17,28 @@ topic: Testing
 | **Node**, **member** | A node is one Cartwheel process with its disk. A member is a node's name in the *member list*, which gossip spreads. One *machine* may run several nodes. |
 | **Partition** | One of the fixed, equal slices of the key space. There are 16,384 by default. A break in the network is a *cut* or a *split*. |
 | **Ring** | The rule that assigns partitions to nodes, by consistent hashing. Every node computes it from the member list. |
-| **Owner** | One of the N nodes that the ring assigns to a partition: in Dynamo's words, the first N of the preference list. Old commits say *home*. |
+| **Owner** | One of the N nodes that the ring assigns to a partition: in Dynamo's words, the first N of the preference list. The oldest commits say *home*. |
 | **Fallback** | A node that stores a write in place of an owner that is not answering. Counting it towards W is a *sloppy quorum*. Old commits call any fallback a *stand-in*. |
 | **Stand-in** | A fallback that keeps a partition's rows for as long as the partition has fewer than N owners. |
 | **Graft** | The write that adds one cart's lines to another. Its dots are worked out from the source's, so two grafts of one unit count once. A **move** is the record of one that release 0.3.0 left in the source's row. |
 | **Standby** | A value that a merge brings in case the shopper has none. It shows only while she has none. |
 | **Lease** | One owner's permission for another to cast its vote in reads, for a fraction of a second. The first is the *grantor*, and the second the *holder*. Version 0.1 used the word for an allocation of dots. |
 | **Timekeeper** | A node on another machine in a holder's data center, whose clock times the holder's leases too. The holder asks it before each local read, and before it confirms a write. |
-| **Hint**, **handoff** | A hint is the data that a fallback holds for an owner. Handoff gives it to the owners, after which the fallback *releases* (deletes) its copy. A previous owner hands off its partitions in the same way. |
-| **Coordinator** | The node that a client's request reached. It talks to the replicas on the client's behalf. |
+| **Hint**, **handoff** | A hint is the data that a fallback holds for an owner. The owners pull it, after which the fallback *releases* (deletes) its copy. A previous owner gives up its partitions in the same way. Older entries call that handoff. |
+| **Entry**, **coordinator** | The node that a client's request reached, and the part of it that turns the request into reads and writes. |
+| **Home** | The node that numbers and saves a key's writes for one data center, normally its owner there. |
+| **Full**, **short** | A write is full when W voters have it on disk, and otherwise short. A client is told that a short one is degraded. |
+| **Holder**, **backer**, **follower** | A holder keeps a short write, and tells the members, whose reads then ask it. A voter that has all its writes backs it, and is asked in its place. In a large cluster it tells only its followers, which read its partitions. |
+| **Pair**, **cover** | While one of three owners is away, the other two count toward a write only together. Each that has synced from the other is a cover: it has every write that was not degraded. |
+| **Caretaker** | A previous owner that counts toward reads until its successor *relieves* it. |
+| **Shipment** | The writes that a home saves together, with one request to each node. In `repair/`, a partition's rows, sent in bulk to an empty node. |
+| **Pull** | Reading a peer's log of changed keys from a cursor, and fetching the rows that differ. A *walk* compares Merkle trees instead. |
+| **Job** | The Redis commands of one connection that wait for one key, and share one read and one write. |
+| **Errand** | A request of several steps: a merge or a checkout. In `serve/`, a write's way from its entry to a home. |
 | **Replica** | A node that holds a copy of a key, whether as an owner or not. |
 | **Saved** | Fsynced on W different nodes. |
 | **Degraded** | A write that needed a fallback, or a read that heard from fewer than R caught-up owners. A `strict` read fails instead of being degraded. |
 | **Slow**, **down**, **unreachable** | What a node concludes about a peer from its own requests. A peer that is *down* is only asked last. After seconds of silence it is *unreachable*, and operators are told. |
-| **Retry budget** | What a node may send to one peer beyond the first try of each request. |
-| **Hedge** | A second copy of a request, sent when the first is late. |
 | **Ballot** | One poll for the reads of many keys that have the same owners. It is the first round of every read. |
 | **Convoy** | Writes to one key that a coordinator sends as one batch. This is request coalescing. |
 | **Sync** | A node compares a partition's Merkle tree with a peer's, and fetches the rows that differ. Making a write durable on disk is an *fsync*. |
@@ -59,6 +66,7 @@ topic: Testing
 | **Stamp**, **birth** | When a line was made, and when the cart that it joined was born. A write is **amended** if its replicas show its stamp to be wrong. |
 | **Shaken**, **orphan** | A deadline that a checkout may have missed, and one of those whose cart has no line left from when it was given. |
 | **Spell** | Deadlines of one cart that follow each other without a break. The cart expires at the end of each. |
+| **Slot** | The one place in the store's memory for a key in use, with its bytes and its decoded row. |
 | **Cold read** | A read of something that is not in memory. Another thread makes it, and the step that needed it is then run again. |
 | **Holes**, **whole** | A copy of a partition has holes if a salvage may have missed some of its rows. It is whole if it has voted, and has lost nothing since. |
 | **Salvage**, **scrub** | Salvage rebuilds a damaged disk's store from whatever is still readable. The scrub reads all data in the background to find damage. |
@@ -68,9 +76,9 @@ topic: Testing
 | Word | Meaning |
 |---|---|
 | **Link** | A node's encrypted connection with one peer. It carries *datagrams*, which may be lost, and *streams*, which deliver in order. |
+| **Late**, **silent** | The channel's verdicts on a peer. A late one only changes where work goes. A silent one, after 1.6 s, is no longer told or asked. |
+| **Strained** | Said of a node in a large cluster whose links stay full. It slows its probes, pings and repair. |
 | **Reset** | The end of a link. Anything sent on it may be lost, and the next message makes a new link. |
-| **Mark**, **holder** | An owner's note that some fallbacks, its holders, have a degraded write of a key. A read that lacks the write asks them too. A **bridge** is a member that relays the marks of a holder that reaches no owner. (A lease has a holder as well.) |
-| **Marker** | A small message sent down a stream behind an overdue request. If its echo comes back before the reply, the request or the reply was lost. |
 | **Admission key**, **credential** | The operator's signing key, and its signature on one node's name, data center and public key. Removing a node *revokes* its credentials, and issuing it one that follows the removal *readmits* it. |
 | **Informed** | Said of a node that has caught up on revocations since it started, or was paused or cut off for long. It gets there by an *inquest* among its seeds and members. A *hearing* asks them again before one peer is believed about a join or a replacement. |
 | **Order** | An operator's word that a member is to leave or be removed, which the admission key signs. |
@@ -93,17 +101,15 @@ topic: Testing
 | **Token** | A *session token* is returned by a write, and passed as `after` to read that write back. An *API token* is a client's password. |
 | **Outline** | A row's dots without their labels, which is enough to tell whether another replica lacks anything. |
 | **Parcel** | A row together with its values, as it is sent between nodes. |
+| **Keyed write**, **receipt** | A write with an idempotency key. It takes one more dot, its receipt, whose value says which request took which dots, and travels with the row. |
+| **Claim** | A merge's or a checkout's record in a cart of the lines that it is taking. |
 | **Siblings** | Versions of an object that were written concurrently, and are all kept. |
-| **Keyed write** | A write that carries an idempotency key, so that retrying it is safe. Replicas remember the key, and the dots that the write got, in an *idempotency record*. |
-| **Dormant** | Of an idempotency record: safe although one owner lacks it, and so kept aside, to be delivered if another owner may have lost it. |
 | **Bundle** | The sets of one request that has text or details. Of a field's concurrent sets, those in bundles *yield* to the latest of them. |
 | **Shadow** | A dead dot which says that an emptying, and no mere removal, ended the dot that it stands for. |
 | **Sign**, **flag**, **drop** | A dead dot which tells a deadline what it may have missed. A flag says that a degraded write ended a line or gave a deadline, and a drop that a deadline was killed. |
 | **Trace**, **step**, **sequence** | A trace is a dead dot that stands for one write which ends lines. A step says which lines it ended and left. Traces form a sequence if each knew of all before it. |
 | **Reprieve** | A note on details that a removal has left, which names the units for which it did. The details end when all of those are dead. |
 | **Burial** | A note in a row that some dots, which it has yet to see, are dead if they are in certain fields. |
-| **Unsettled** | Of an idempotency record on some node: not yet known there to be on a majority of the owners. It goes wherever its row goes. |
-| **Recent** | Of an idempotency record on some node: settled in the last two minutes, although an owner may lack it. It still goes with its row, if there is room. |
 | **Twins**, **aliases** | Twins are two attempts at one keyed write that were given different dots. Replicas make those dots aliases, which are paired dot with dot: each pair counts once and ends together. |
 | **Lowering** | Taking an amount off a line, as a negative `HINCRBY` does. It takes a *ticket* for each unit, each with a *view* of what its read saw. A reader gives each ticket one of those units. |
 
@@ -124,15 +130,34 @@ topic: Testing
 | **Planted bug** | A deliberate bug that `scripts/planted-bugs` switches on in a copy of the code, to prove that some test fails. |
 | **Version 0.1** | Commit `71258fb`. |
 
+## Words of designs that are gone
+
+Older entries use these.
+
+| Word | Meant |
+|---|---|
+| **Retry budget** | What a node may send to one peer beyond the first try of each request. |
+| **Hedge** | A second copy of a request, sent when the first is late. |
+| **Marker** | A small message sent down a stream behind an overdue request. If its echo comes back before the reply, the request or the reply was lost. |
+| **Dormant** | Of an idempotency record: safe although one owner lacks it, and so kept aside, to be delivered if another owner may have lost it. |
+| **Unsettled** | Of an idempotency record on some node: not yet known there to be on a majority of the owners. It goes wherever its row goes. |
+| **Recent** | Of an idempotency record on some node: settled in the last two minutes, although an owner may lack it. It still goes with its row, if there is room. |
+| **Mark**, **bridge** | An owner's note that some fallbacks had a degraded write of a key, and a member that relayed such notes. Holders now tell the readers themselves. |
+| **Chain** | What a series is now. |
+| **Idempotency record** | What a receipt is now. It was stored and sent apart from its row. |
+
 ## Words with two meanings
 
 | Word | Usually | But also |
 |---|---|---|
 | **Credential** | What admits a node to the cluster | In `api` and [the client guide](../docs/reference.md#limits), what a node's time and memory are shared by: one API token, or all the *strangers*, which are the connections that have yet to show one |
 | **Deadline** | When a cart expires | In `timing.rs` and the write path, how long a node may take before it is late |
+| **Holder** | A node that keeps a short write | The owner that has a lease, also called the *lessee* |
 | **Grant** | An issuer's answer to a request for dots | In `leases/`, the giving of a lease |
 | **Link** | The encrypted connection with one peer | The network between two data centers, which has a delay and a cap on background traffic |
 | **Nameless** | A key that is known only by its hash | A row without its labels, that is, an outline |
 | **Run** | Consecutive dots | The life of one process, from a start to its end |
 | **Seed** | An address to contact at a start | In the simulator, the number that determines a whole simulation |
+| **Slot** | A key's place in the store's memory | One of Redis Cluster's 16,384 slices of the keys |
 | **Sync** | A comparison of Merkle trees | In `storage`, `runtime` and the metric `cartwheel_unsynced_bytes`, an fsync |
+| **Turn** | One pass of a node's event loop | A Redis command's place in the order of its key's commands |
