@@ -13,6 +13,7 @@ mod hot_object;
 mod large;
 mod many_nodes;
 mod metrics;
+mod outage_plot;
 mod plot;
 mod rejoin;
 mod repair;
@@ -42,6 +43,8 @@ pub enum Scenario {
     AtSize(large::at_size::Args),
     /// 600 nodes on this machine: founding, idle cost, a join, a leave and a light load. Needs some 20 GiB
     ManyNodes(many_nodes::Args),
+    /// Draw the README's plot from the figures of earlier runs. It starts no cluster
+    OutagePlot(outage_plot::Args),
 }
 
 impl Scenario {
@@ -55,6 +58,7 @@ impl Scenario {
             Self::LargerThanMemory(args) => large::run(args)?.publish(&args.stage),
             Self::AtSize(args) => large::at_size::run(args)?.publish(&args.stage),
             Self::ManyNodes(args) => many_nodes::run(args)?.publish(&args.stage),
+            Self::OutagePlot(args) => outage_plot::run(args),
             Self::Repair(args) => repair::run(args)?.publish(&args.stage),
         }
     }
