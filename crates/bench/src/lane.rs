@@ -74,7 +74,7 @@ pub struct Lane {
 impl Lane {
     pub fn new(
         load: &Load,
-        ranks: Ranks,
+        ranks: &Ranks,
         overlap: bool,
         latest_ring: &Arc<Mutex<Arc<Ring>>>,
         lookout: Option<Lookout>,
@@ -96,7 +96,7 @@ impl Lane {
             clock: Clock(Instant::now()),
             has_retried: false,
             unrouted: Vec::new(),
-            rng: SmallRng::seed_from_u64(load.seed ^ ranks.first.rotate_left(32)),
+            rng: SmallRng::seed_from_u64(load.seed ^ ranks.lane.rotate_left(32)),
         })
     }
 

@@ -1,6 +1,6 @@
 //! The load generator behind `cartwheel bench`. It shares no code with the store.
 //!
-//! Carts are dealt by rank to machines (shards) and then to threads (lanes). A lane fills its carts, sends
+//! `dealing` gives carts to machines (shards) and then to threads (lanes). A lane fills its carts, sends
 //! their part of the traffic, checks each answer as it arrives, and at the end audits every cart.
 //!
 //! - `workload` decides what shoppers ask, and `check` judges what they are told. Neither does any I/O.
@@ -9,6 +9,7 @@
 
 mod check;
 mod connection;
+mod dealing;
 mod lane;
 mod lookout;
 mod options;
@@ -39,7 +40,6 @@ use crate::ring::Ring;
 use crate::survey::{CpuMeter, Survey};
 pub use crate::tally::{Counts, Latencies, Tally, Window};
 pub use crate::tls::Tls;
-use crate::workload::Ranks;
 pub use crate::workload::starting_items;
 
 /// A node's list of slots can run to a megabyte, and making it is work that the run would measure.
@@ -144,15 +144,11 @@ impl Bench {
         rlimit::increase_nofile_limit(u64::MAX)?;
         let survey = Arc::new(Survey::new(load.token.clone(), load.tls.clone()));
         let (ring, status) = survey.discover(seeds)?;
+        let ranks = dealing::deal(load, &ring)?;
         let ring = Arc::new(Mutex::new(Arc::new(ring)));
         let lookout = (load.workload == Workload::Shop)
             .then(|| Lookout::start(survey.clone(), ring.clone(), status.replicas));
-        let ranks = (0..load.threads).map(|thread| Ranks {
-            first: load.shard.index + load.shard.count * thread,
-            step: load.shard.count * load.threads,
-            end: load.carts(),
-        });
-        let lanes = ranks.filter(|ranks| ranks.count() > 0);
+        let lanes = ranks.iter().filter(|ranks| ranks.count() > 0);
         let lanes = lanes.map(|ranks| {
             Lane::new(
                 load,

@@ -94,6 +94,12 @@ pub struct Load {
     #[arg(long, default_value_t = 2, value_parser = at_least(1u64))]
     pub threads: u64,
 
+    // Gains fewer packets in a large cluster, where a thread otherwise sends each request in one of its own. Off because a
+    // shop's servers are seldom so sorted. Turn it on when packets are dear. See journal/where-the-time-goes.md.
+    /// Give each thread the carts of a few owners, so that its requests travel together. The ring must not change while shards start.
+    #[arg(long)]
+    pub by_owner: bool,
+
     /// The most connections from a thread to a node, for reads and again for writes, or for both in a shop
     /// [default: 1 pipelined, otherwise the thread's share of 3,072 in all].
     #[arg(long, value_parser = at_least(1usize))]

@@ -224,15 +224,7 @@ struct Findings {
 /// Keeps up to 40 requests in flight. Each is served, and later answered, at a random moment.
 fn run(flags: &str, overlap: bool, store: &mut Store, operations: usize) -> Findings {
     let load = Load::from_flags(&format!("--seed 1 {flags}")).unwrap();
-    let mut shoppers = Shoppers::new(
-        &load,
-        Ranks {
-            first: 0,
-            step: 1,
-            end: load.carts(),
-        },
-        overlap,
-    );
+    let mut shoppers = Shoppers::new(&load, &Ranks::in_turn(0, 1, load.carts()), overlap);
     let (flaw, mut findings) = (store.flaw.take(), Findings::default());
     for index in 0..shoppers.carts_in_use() {
         if let Some(operation) = shoppers.preload(index) {

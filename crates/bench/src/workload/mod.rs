@@ -120,7 +120,7 @@ pub struct Shoppers {
 }
 
 impl Shoppers {
-    pub fn new(load: &Load, ranks: Ranks, quorums_overlap: bool) -> Self {
+    pub fn new(load: &Load, ranks: &Ranks, quorums_overlap: bool) -> Self {
         let largest_share = match (load.workload, load.rate) {
             (Workload::Holiday | Workload::Shop, Some(rate)) => {
                 HOTTEST_WRITES_PER_SECOND * (1.0 + load.reads_per_write) / rate
@@ -137,7 +137,7 @@ impl Shoppers {
         Self {
             load: load.clone(),
             quorums_overlap,
-            ranks,
+            ranks: ranks.clone(),
             popularity: Popularity::new(ranks, largest_share),
             ledgers: (0..ranks.count())
                 .map(|index| Ledger::new(slots(index)))
@@ -154,7 +154,7 @@ impl Shoppers {
             },
             clears_owed: 0,
             keys_used: 0,
-            rng: SmallRng::seed_from_u64(load.seed.rotate_left(32) ^ ranks.first),
+            rng: SmallRng::seed_from_u64(load.seed.rotate_left(32) ^ ranks.lane),
         }
     }
 

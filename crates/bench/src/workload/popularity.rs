@@ -1,26 +1,35 @@
 //! Which cart a request is for: Zipf 0.99, with a cap on the hottest.
 
+use std::sync::Arc;
+
 use rand::Rng;
 use rand_distr::Distribution;
 use rand_distr::weighted::WeightedAliasIndex;
 
 const EXPONENT: f64 = 0.99;
 
-/// The ranks `first`, `first + step`, ... below `end`. Rank 0 is the hottest cart.
-#[derive(Clone, Copy, Debug)]
+/// One lane's carts, hottest first, among the ranks below `end`. Rank 0 is the hottest of all.
+#[derive(Clone, Debug)]
 pub struct Ranks {
-    pub first: u64,
-    pub step: u64,
+    /// Its number among the lanes of all shards.
+    pub lane: u64,
+    pub dealt: Arc<[u64]>,
     pub end: u64,
 }
 
 impl Ranks {
-    pub fn count(self) -> usize {
-        self.end.saturating_sub(self.first).div_ceil(self.step) as usize
+    /// What falls to this lane if all `lanes` take turns.
+    pub fn in_turn(lane: u64, lanes: u64, end: u64) -> Self {
+        let dealt = (lane..end).step_by(lanes as usize).collect();
+        Self { lane, dealt, end }
     }
 
-    pub fn get(self, index: usize) -> u64 {
-        self.first + self.step * index as u64
+    pub fn count(&self) -> usize {
+        self.dealt.len()
+    }
+
+    pub fn get(&self, index: usize) -> u64 {
+        self.dealt[index]
     }
 }
 
@@ -33,7 +42,7 @@ pub struct Popularity {
 
 impl Popularity {
     /// No cart gets more than `largest_share` of all traffic, unless there are too few to spread it.
-    pub fn new(ranks: Ranks, largest_share: f64) -> Self {
+    pub fn new(ranks: &Ranks, largest_share: f64) -> Self {
         // Level the hottest carts one by one, until the next is under the cap.
         let (mut levelled, mut rest) = (0, total_weight(ranks.end));
         let total = |levelled: u64, rest: f64| levelled as f64 * weight(levelled) + rest;
@@ -83,12 +92,8 @@ mod tests {
     fn shares(largest_share: f64) -> Vec<f64> {
         let (mut shares, mut rng) = (vec![0.0; 100_000], SmallRng::seed_from_u64(1));
         for first in 0..3 {
-            let ranks = Ranks {
-                first,
-                step: 3,
-                end: 100_000,
-            };
-            let lane = Popularity::new(ranks, largest_share);
+            let ranks = Ranks::in_turn(first, 3, 100_000);
+            let lane = Popularity::new(&ranks, largest_share);
             for _ in 0..(lane.share * 2e6) as usize {
                 shares[ranks.get(lane.draw(&mut rng)) as usize] += 1.0 / 2e6;
             }

@@ -188,12 +188,8 @@ impl Findings {
 /// Begins an operation each millisecond. Each reads, writes and is answered at random moments.
 fn run(setting: &Setting) -> Findings {
     let load = Load::from_flags("--workload shop --seed 1 --carts 2000").unwrap();
-    let ranks = Ranks {
-        first: 0,
-        step: 1,
-        end: load.carts(),
-    };
-    let mut shoppers = Shoppers::new(&load, ranks, true);
+    let ranks = Ranks::in_turn(0, 1, load.carts());
+    let mut shoppers = Shoppers::new(&load, &ranks, true);
     let (mut judge, mut tally) = (
         shoppers.judge().unwrap(),
         Tally::new(&load, &Ring::default()),
