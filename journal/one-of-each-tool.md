@@ -37,7 +37,7 @@ We decided these by argument, and built no rival.
 
 Because the plotter and the parser are in Rust, the Python scripts for [runs on many machines](../bench/fleet/README.md)
 became `cartwheel-fleet` and the scenario `many-nodes`. On the records of one short run, the old and new reports gave
-the same figures.
+the same figures. The sampler and the report have since gone back to Python, since [they change with each question](where-the-time-goes.md), and only the drawing is in Rust.
 
 ## What stays separate
 

@@ -1,6 +1,13 @@
+---
+topic: Speed and scale
+summary: "600 nodes answer 5.5 million requests a second. The tail is the owners of hot carts, on machines that their hosts rob."
+---
+
 # Where the time goes at full size
 
 *2027-01-10. Status: current.*
+
+**Finding.** The typical node is not the limit. The tail is made by the few nodes that own a hot cart, and by machines that lose half their time to the host. A node that is both falls behind, its cart's replies grow, and it stays behind.
 
 ## The questions, written before any machine was borrowed
 
@@ -9,3 +16,73 @@
 2. **What rate do 600 nodes carry, and what gives way first, healthy, cut and rejoining?** They have never had more than 900,000 operations a second, and this design only 90,000.
    At 7 million some twenty carts are at the cap of 5,000 writes a second, and a cut-off node has 60 stand-ins and not two. Nothing smaller shows either.
 3. **Does the highest rate that they carry hold through a 20-minute outage, with a hot cart and churn, and how soon do the replicas agree?**
+
+## The first table
+
+600 nodes of `a22afc2c`, each pinned to a core, five to each of 120 eight-core virtual machines. Three sites had round trips of 12, 20 and 28 ms, 2 ms of jitter and 0.1% loss. Twenty-five more machines sent the load.
+**It has the full number of nodes, but the full rate was not carried, so the outage ran at 2.4 million a second, for 60 s.** There were 10 million carts, and 5 million at the full rate, where the target has 80 million.
+Each column is one run. Three figures in a cell are for half, 90% and the last of the machines, unless the row says otherwise.
+
+| | Founding | Loading 10 million carts | Healthy, 7 million offered | Healthy, 2.4 million | The west cut off | Rejoin |
+|---|--:|--:|--:|--:|--:|--:|
+| **It took** | 68 s | 24 s | 5.5 million a second | 105 s, for 20 s of load | 151 s, for 60 s | 96 s to agree ¹ |
+| **The limit** | 0.3 s | 1.1 s | 128 million a second | 20.0 s | 60.0 s | 6 s |
+| Servers finished, s | 65 / 68 / 68 | 12 / 16 / 24 | | | | 50 / 84 / 96 |
+| Load generators had all their answers, s | | | under half did | 21 / 49 / 105 | 62 / 124 / 151 | 79 / never / never, for 72 s of load |
+| Reads: typical / slowest 1% (limit 14 ms) | | | 156 ms / 23 s | 67 ms / 33 s | 50 ms / 74 s | 74 ms / 55 s |
+| Writes: the same (limit 15 ms) | | | 197 ms / 23 s | 103 ms / 30 s | 103 ms / 74 s | 96 ms / 51 s |
+| A node's core, up to the 90%: **computing** | 42% | 24% | 55% | 36% | 39% | 43% |
+| **sending** and receiving | 2% | 3% | 8% | 7% | 7% | 8% |
+| working for the **disk** | 0% | 2% | 4% | 3% | 4% | 4% |
+| **waiting**, in all | 56% | 70% | 33% | 53% | 50% | 46% |
+| The host took, of a machine's time | 7 / 28 / 39% | 6 / 19 / 34% | 15 / 40 / 57% | 21 / 53 / 60% | 20 / 46 / 60% | 16 / 44 / 56% |
+| A node's loop was queued for its core | 1% | 4% | 7% | 6% | 6% | 6% |
+| Cores busy: median / 90% / busiest node | 44 / 46 / 53% | 29 / 37 / 54% | 68 / 85 / 94% | 46 / 58 / 84% | 48 / 61 / 91% | 52 / 68 / 91% |
+| A node's requests a second, thousands: the same | | | 9.0 / 13.7 / 24.4 | 3.2 / 5.6 / 18.4 | 3.2 / 5.6 / 19.2 | 3.2 / 5.6 / 18.4 |
+| CPU for a request (limit 4.7 µs) | | 325 µs a cart | 73 µs | 119 µs | 129 µs | 139 µs |
+| Packets and bytes between nodes, for a request | | 1.2, 1,212 | 0.32, 340 | 0.54, 445 | 0.45, 313 | 0.63, 533 |
+| A write to the disk, ms | 0.4 / 0.9 / 1.4 | 0.4 / 1.3 / 2.0 | 0.3 / 1.0 / 2.6 | 0.4 / 1.2 / 2.1 | 0.4 / 1.0 / 1.7 | 0.3 / 0.9 / 1.7 |
+| The median node's mean read, where the host took under 5% / over 30% | | | 35 / 242 ms | 24 / 60 ms | 26 / 62 ms | 30 / 112 ms |
+| **Why the last were last** | None stood out | A slower machine: 34% taken | Slower machines (51 and 53% taken), and more work (18,000 requests) | More work on slower machines: 7,600 to 16,000 requests, 19 to 55% taken | The same: 18 to 50% taken | More work: the last had 15,000 requests a second |
+
+¹ The load ended 72 s after the heal. 96% of the 7.9 million hints had gone by then. A node agrees when it holds no hints and is under 15 s behind its peers.
+
+No answer was wrong or refused, and all 25 million carts of the three loads were right at the end. **2% of the requests at 2.4 million were never answered, and 7% at 7 million**; most of those were never sent, since the generator had 50,000 waiting.
+At 3.5 million the cluster answered 3.3. The recorder's 20,487 saved writes were all kept. One of its writes, on the large side of the cut, **had no answer after 5 s**. It went through the owner of a hot cart, and was not traced.
+
+**How the limits were counted.**
+
+- *A request's CPU.* Stage by stage, a read needs 1.2 µs and an add 13.5 µs on its three owners, so the mix needs 4.7 µs. Merging and encoding a warm row were timed, and are 3.9 µs of the add. The other stages are reasoned from their lookups, copies and system calls.
+- *Its time.* A round trip to the nearest other site, which is 12 ms for two sites and 20 ms for the west, and 2 ms to the client. A write also needs one sync.
+- *Founding.* News reaches 600 nodes in ten doublings, of 28 ms each.
+- *Loading.* Five adds a cart, on 600 cores.
+- *Rejoin.* The nodes fetched 1.4 GB more than usual, over two links that are capped at 125 MB a second.
+
+**How the shares were measured.** From each thread's times in `/proc`: the loop's in user mode, the loop's in the kernel, and the other threads', which sync, flush and compact.
+The loop never waits for the disk, and a sync takes about a hundredth of a write's time. What is not the host's or the queue's is a wait for requests and for peers' replies. In founding, it is a wait for gossip and for other owners' syncs.
+
+## What it says
+
+- **Hot carts set the tail, at every rate.** Uncapped, the hottest cart would get 341,000 requests a second of the 7 million. We used the target's cap of 5,000 writes, which is 17,500 requests. At 2.4 million 8 carts reach it, and at 7 million 28. Their owners have up to six times the median node's requests.
+  An owner that keeps up sends no more than other nodes do. Two that had fallen behind sent about 4 KB a reply, and filled their clients' buffers a hundred times a second. Delay makes contexts old, and [old contexts make rows long](hot-rows.md). The largest context was 41 KB.
+- **A hot cart's backlog spreads in the generator**, whose thread also sends the other carts of the same owners. So about 5% of all requests wait for eight carts. A shop's pipelined connections would do the same.
+- **These machines cannot judge 50 ms.** Their hosts took a fifth of the median machine's time, and that alone makes a read three times slower. The same machines were not robbed for long, so we could not choose better ones. Even on calm machines 10% of reads took over 50 ms, and we did not separate those whose other owners were on robbed ones.
+- **A half-idle node is dear.** At 3,900 requests a second each costs 119 µs, and at 9,200 it costs 73. So doubling the load took the median core from 46% to 68%.
+- **The profile is flat.** Copying memory is 9 to 10%, lookups in hash tables 6%, and no other function of ours is over 2.2%.
+- **One cart through all 600 nodes no longer stalls them.** With no other load it took 5,000 writes and 5,000 reads a second for 24 s, with a context of 2 KB. But its three owners were saturated, with 25,000 packets a second each, and a typical read took 0.5 s.
+
+## Sixty nodes first
+
+Twelve such machines carried 11,667 requests a second a node, healthy, at 65 µs each. They were 61% busy, of which the tunnels were a quarter. So five nodes fit on eight cores.
+At 8,000 a node through a 60 s cut, the owners of the two hottest carts fell 16 s behind after the heal, and had not caught up 100 s later.
+
+**The generator now deals carts by owner** (`--by-owner`). Otherwise each of 200 threads would talk to all 600 nodes, with a packet for every request and reply, and the tunnels would need more cores than the nodes.
+By owner, a thread talks to three nodes. It takes 6 µs a request, and as much again in its tunnel. That flatters the nodes' front doors: a shop with hundreds of unsorted servers would cost them more, and we have not measured how much.
+With one connection from a thread, a hot cart's owner was 10 s behind in a cut at 70% busy. With four it kept up, so the later runs have four.
+
+## Wrong guesses, and waste
+
+- That the hosts would take no more from 146 machines than from 17, and that what they took would follow our load. They took as much at 2.4 million as at 7.
+- That hints were not draining after a heal. We had copied the servers' samples before the run ended.
+- Twice the preload ended after the agreed start, and the generators quit. Once it was because copying a changed file to 146 machines took 35 s. That cost 50 core-hours, of the 304 that the 600 nodes took.
+- The recorder flagged 28 refusals here, and 109 at sixty nodes, of adds to a field that held text. They were right: the checker excused that only in a write of one add.

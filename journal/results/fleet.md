@@ -1,6 +1,6 @@
 # On separate machines: 9, 60 and 600 nodes
 
-*[The latest runs](#600-nodes-on-the-channel) are at the end. Those before [the retry budget](#600-nodes-with-one-retry-budget) are from version 0.1 or earlier. See [where the results stand](README.md).*
+*[The latest runs](../where-the-time-goes.md) have an entry of their own. Those before [the retry budget](#600-nodes-with-one-retry-budget) are from version 0.1 or earlier. See [where the results stand](README.md).*
 
 **Nothing saved was lost, and no answer was wrong,** through power cuts, a 20-minute split, churn and the real loss of
 three machines. **The latency limits were missed** at 600 nodes, and the long run refused requests. The target's rate
