@@ -71,6 +71,7 @@ struct Traffic {
     open: Option<usize>,
     last_left: Time,
     last_took: Duration,
+    held_until: Time,
 }
 
 impl Traffic {
@@ -82,6 +83,11 @@ impl Traffic {
         let gap = crowding
             .max(self.last_took.saturating_sub(SLOW_TRIP))
             .min(LONGEST_GATHERING);
+        let gap = if now < self.held_until {
+            ANSWER_WITHIN
+        } else {
+            gap
+        };
         self.under_way == 0 || now - self.last_left >= gap
     }
 
@@ -135,6 +141,13 @@ impl Convoys {
             (self.traffic.entry(convoy.hash).or_default()).send(now, &mut convoy);
             self.leaving.push_back(convoy);
         }
+    }
+
+    /// A convoy is waiting for owners that hundreds of entries wait for. If each sends no other meanwhile, they have only so many to work off.
+    pub fn hold_behind(&mut self, now: Time, route: &Destination) {
+        let hash = self.traffic.hasher().hash_one(route);
+        let traffic = self.traffic.get_mut(&hash).expect("it has left");
+        traffic.held_until = now + LONGEST_GATHERING;
     }
 
     /// Sends the convoys whose time has come.

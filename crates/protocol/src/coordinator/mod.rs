@@ -33,7 +33,7 @@ use self::expiring::Expiries;
 use self::finishing::Finishers;
 use self::hold::Holding;
 use self::looking::Looks;
-use self::readers::{Asker, Readers};
+use self::readers::Readers;
 use self::recount::Recounts;
 use self::relayed::RelayedReads;
 use self::relaying::Relaying;
@@ -203,10 +203,7 @@ impl Coordinator {
                 local.counters.leased_reads += 1;
                 return local.reply(ticket, Reply::Found(found.into()));
             }
-            Request::Read(read) if desk.relayed.is_for(local, &read) => {
-                desk.relayed.join(local, &mut desk.reads, ticket, *read)
-            }
-            Request::Read(read) => desk.reads.join(Asker::Client(ticket), *read),
+            Request::Read(read) => desk.relayed.join(local, &mut desk.reads, ticket, *read),
             Request::Write(write)
                 if write.only_holds
                     && let Some(turn) = write.turn.clone() =>
@@ -296,7 +293,8 @@ impl Coordinator {
             self.go_on_with(local, id, read);
         }
         let desk = &mut self.desk;
-        desk.recounts.begin_reads(local, &mut desk.reads);
+        desk.recounts
+            .begin_reads(local, &mut desk.relayed, &mut desk.reads);
         desk.looks.begin_reads(local, &mut desk.reads);
         while let Some((ticket, reply)) = local.own_replies.pop() {
             desk.take_own_reply(local, ticket, reply);

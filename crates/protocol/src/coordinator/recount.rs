@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 
 use super::ballots::Ballots;
 use super::expiring::own_ticket;
-use super::readers::Asker;
+use super::relayed::RelayedReads;
 use crate::local::Local;
 use crate::message::Id;
 use crate::report::reported_part;
@@ -111,7 +111,12 @@ impl Recounts {
         self.adds
     }
 
-    pub fn begin_reads(&mut self, local: &mut Local, convoys: &mut Ballots) {
+    pub fn begin_reads(
+        &mut self,
+        local: &mut Local,
+        relayed: &mut RelayedReads,
+        ballots: &mut Ballots,
+    ) {
         for recount in std::mem::take(&mut self.arriving) {
             self.adds += recount.adds.len();
             let is_silent = |owner: &NodeId| local.peers.link(*owner) == Standing::Silent;
@@ -122,7 +127,7 @@ impl Recounts {
             local.counters.recounts += 1;
             let (ticket, read) = (own_ticket(local), Read::of(recount.key.clone()));
             self.reading.insert(ticket, recount);
-            convoys.join(Asker::Client(ticket), read);
+            relayed.join(local, ballots, ticket, read);
         }
     }
 

@@ -15,10 +15,10 @@ use super::readers::{Asker, Party, Reader};
 use super::{Desk, Unwanted};
 use crate::local::Local;
 use crate::message::Id;
-use crate::serve::{self, Life, Order, Proxy, Request, Standing, Tag};
+use crate::serve::{self, Item, Life, Order, Proxy, Request, Standing, Tag};
 use crate::time::millis;
 use crate::timing::read::DEGRADE_AFTER;
-use crate::timing::serve::{ALARM_AFTER, HEAT_MEMORY};
+use crate::timing::serve::{ALARM_AFTER, HEAT_MEMORY, HUNG_PATIENCE};
 use crate::timing::write::ANSWER_WITHIN;
 use crate::{Evidence, Map, Read, Ticket, Time};
 
@@ -63,7 +63,7 @@ impl RelayedReads {
         }
     }
 
-    pub fn is_for(&mut self, local: &Local, read: &Read) -> bool {
+    fn is_for(&mut self, local: &Local, read: &Read) -> bool {
         if self.crowded.is_empty() {
             return false;
         }
@@ -79,7 +79,11 @@ impl RelayedReads {
             && self.crowded.contains_key(&local.store.nameless(&read.key))
     }
 
+    /// Any other read joins the `ballots`.
     pub fn join(&mut self, local: &mut Local, ballots: &mut Ballots, ticket: Ticket, read: Read) {
+        if !self.is_for(local, &read) {
+            return ballots.join(Asker::Client(ticket), read);
+        }
         let order = Order::of(&read);
         let line = self.lines.entry(order.clone()).or_default();
         if line.held.is_empty() {
@@ -127,7 +131,9 @@ impl RelayedReads {
             local.now,
         );
         let is_lost = |it: &mut Trip| {
-            local.peers.life(it.relay) != it.life || local.peers.link(it.relay) != Standing::Prompt
+            local.peers.life(it.relay) != it.life
+                || local.peers.link(it.relay) != Standing::Prompt
+                || now - it.since >= HUNG_PATIENCE
         };
         let (mut leaving, mut since) = (Party::new(), now);
         for trip in Vec::from_iter(line.trips.extract_if(.., is_lost)) {
@@ -135,16 +141,23 @@ impl RelayedReads {
             since = since.min(trip.since);
             leaving.extend(trip.party);
         }
-        let is_overdue = (line.trips.first()).is_some_and(|it| now - it.since >= OVERDUE);
+        let waited = (line.trips.first()).map_or(Duration::ZERO, |it| now - it.since);
+        let is_overdue = waited >= OVERDUE;
         if is_overdue {
-            // If they are lost, this node must find that out as soon as the relay does.
+            (line.trips.iter()).for_each(|it| local.peers.probe(it.relay));
+        }
+        // The relay may soon find them silent. Any sooner, each stall of theirs would be probed by the whole crowd.
+        if waited >= DEGRADE_AFTER {
             (local.owners_of(&order.key).iter()).for_each(|it| local.peers.probe(*it));
         }
         if !is_overdue && line.trips.len() < MOST_TRIPS || now - line.held_since >= LONGEST_HOLD {
             leaving.append(&mut line.held);
         }
         if !leaving.is_empty() {
-            match send(local, order) {
+            match (now - since < HUNG_PATIENCE)
+                .then(|| send(local, order))
+                .flatten()
+            {
                 Some((relay, id)) => {
                     self.orders.insert(id, order.clone());
                     line.trips.push(Trip {
@@ -186,7 +199,8 @@ fn send(local: &mut Local, order: &Order) -> Option<(NodeId, Id)> {
         holders: Vec::from_iter(holders.into_iter().map(|it| (it, is_in_reach(it.node)))),
     };
     let id = local.new_id();
-    (local.peers).follow_up(relay, Tag { id, round: 0 }, Request::Proxy(proxy.into()));
+    let request = Item::Request(Tag { id, round: 0 }, Request::Proxy(proxy.into()));
+    local.peers.send(relay, request);
     Some((relay, id))
 }
 

@@ -177,6 +177,9 @@ impl Writing {
         }
 
         let age = local.now - *since;
+        if self.errand.awaits_limping_owners(&local.turn()) {
+            desk.write_convoys.hold_behind(local.now, route);
+        }
         let in_reach = local
             .view
             .present()

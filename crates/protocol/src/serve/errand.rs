@@ -23,7 +23,7 @@ use cartwheel_ring::{Key, NodeId, Partition};
 use smallvec::SmallVec;
 
 use super::peers::Life;
-use super::route::{Reach, Route, is_delayed};
+use super::route::{Reach, Route, STAND_INS, is_delayed};
 use super::{
     Duty, Item, Number, Outcome, Peers, Request, Save, Standing, Tag, Turn, Unanswered, Waiter,
     Wake,
@@ -284,7 +284,8 @@ impl Errand {
                 turn.peers
                     .send(home, Item::Earlier(key, dots.clone().into()));
             }
-            let waited = self.age(turn.now);
+            // The home would otherwise make it short at once, for a wait that no stand-in would have spared it.
+            let waited = self.age(turn.now) * u32::from(!self.awaits_limping_owners(turn));
             let claim = save.claim.clone().filter(|_| self.saves == 0);
             let request = || {
                 Request::Save(Box::new(Save {
@@ -483,12 +484,17 @@ impl Errand {
         };
     }
 
-    /// Whether a hot key's delta is to go to no other home for lateness. That would wait for the same owners, and then make holders.
+    /// Whether a hot key's write is to go to no other home for lateness. That would wait for the same owners, and then make holders.
     fn is_held_to_owners(&self, turn: &Turn) -> bool {
         self.is_for_hot_key
             && turn.peers.is_large()
             && self.age(turn.now) < HUNG_PATIENCE
             && self.has_working_owners(turn)
+    }
+
+    /// Whether it is one of a crowd's writes, and has had to wait for all the owners at once.
+    pub fn awaits_limping_owners(&self, turn: &Turn) -> bool {
+        !self.limp.0.is_zero() && self.is_held_to_owners(turn)
     }
 
     /// To one of hundreds of entries, an owner with a long queue looks stuck. If its disk is, it makes the write short itself.
@@ -516,7 +522,7 @@ impl Errand {
         // This node's own shipment prepares for all its writes at once.
         let is_shipped_here =
             (self.visits.last()).is_some_and(|it| it.is_save && it.home == turn.me);
-        if is_delayed(turn, wake, age) && !is_shipped_here {
+        if is_delayed(turn, wake, age) && !is_shipped_here && !self.awaits_limping_owners(turn) {
             self.route(turn).prepare(turn, self.w, age);
         }
     }
@@ -617,16 +623,14 @@ impl Errand {
             return Some(me);
         }
         let route = self.route(turn);
-        let is_held_to_owners = is_save && self.is_held_to_owners(turn);
+        let is_held_to_owners =
+            is_save && self.is_held_to_owners(turn) || self.awaits_limping_owners(turn);
         let is_late =
             age >= STAND_INS_PATIENCE && !is_held_to_owners && !route.may_be_swamped(turn);
         let reach = is_late.then(|| route.reach(turn, self.w, age));
         let reach = reach.filter(|it| route.has_prompt(turn, self.w, it));
-        let may_be_home = (reach.iter()).any(|it| {
-            *it == Reach::Everybody
-                || route.owners.contains(&me)
-                || route.within(it).any(|it| it == me)
-        });
+        let may_be_home =
+            (reach.iter()).any(|it| *it == Reach::Everybody || route.few().contains(&me));
         let is_last_resort =
             last.is_some_and(|it| it.is_stranded || (!is_save && age >= PATIENCE && may_be_home));
         if is_last_resort {
@@ -639,6 +643,10 @@ impl Errand {
                 && visit(peers, home).is_none()
                 && present.is_none_or(|it| match is_save && !self.is_for_hot_key {
                     true => peers.has_answered_since(home, it.sent + LATE_ANSWER),
+                    // One that has just been late too has a crowd of its own to work off.
+                    false if is_held_to_owners && !peers.has_been_steady(home, OWNERS_PATIENCE) => {
+                        false
+                    }
                     false => peers.outdoes(home, it.sent),
                 })
         };
@@ -657,6 +665,12 @@ impl Errand {
         let mut better = homes.iter().copied().find(|it| is_better(peers, *it));
         let hopeful = homes.iter().copied().filter(is_hopeful);
         let hopeful = hopeful.min_by_key(|it| standing(peers, *it));
+        // Each entry has outposts of its own, and a busy key cannot afford an actor for each.
+        let has_gone_beyond = |it: &Reach| route.within(it).nth(STAND_INS).is_some();
+        let reach = reach.map(|it| match self.is_for_busy_key && has_gone_beyond(&it) {
+            true => Reach::Everybody,
+            false => it,
+        });
         if let Some(reach) = hopeful.map_or(Some(Reach::Everybody), |_| reach) {
             // However lately this write last moved, it must come to the same one as those of other entries.
             let has_answered = |home| {

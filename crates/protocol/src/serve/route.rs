@@ -142,7 +142,7 @@ impl<'a> Route<'a> {
             && self.owners.iter().any(may_be_lost)
         {
             // If their disks are slow, further nodes must be alarmed in time too.
-            if turn.peers.is_large() {
+            if turn.peers.is_large() && self.owners.contains(&turn.me) {
                 (few[self.owners.len()..].iter()).for_each(|node| turn.peers.try_disk(*node));
             }
             self.raise_alarm(turn, needed, Concern::Cut, PROBE_PAUSE);
