@@ -42,7 +42,7 @@ Three nodes on the same machine, saturated, three alternate runs:
 
 At 11,667 a second they took 68.7, 62.2, 57.7 and 67.6, 58.8, 63.3. So fat LTO may gain 5%, which these runs cannot show.
 
-**Profile-guided optimisation is untested, after two tries.** Counters that were mapped to a file, so as to survive a kill, came out truncated. The second profile, from nodes that were stopped in order, changed nothing.
+**Profile-guided optimisation failed twice**, and [was taken later](profile-guided-builds.md). Counters that were mapped to a file, so as to survive a kill, came out truncated. The second profile, from nodes that were stopped in order, changed nothing.
 But it came from a build without LTO, and Cargo hashes that setting into every symbol, so it probably matched no function. A profile is 5 MB, or 0.8 MB packed. The code's profile is flat, which is where it should help most.
 
 ## Wrong guesses

@@ -233,6 +233,7 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [Packets leave in the middle of a turn, and the disk is synced half as often](halves-of-a-turn.md): packets leave twice in a turn, syncs come half as often, and fat LTO gained nothing that we could show.
 - [Why hot rows are long, and what was made cheaper](hot-rows.md): concurrent sets get a lane of their own, and unused dots no longer split a context.
 - [Rows merge in place](merging-in-place.md): a merge costs what its delta does. Encoding and decoding still cost what the row does.
+- [Release builds are guided by a recorded profile](profile-guided-builds.md): a recorded profile takes a sixth off a node's CPU, and is kept in the repository so that every release build has it.
 - [A read through an owner that is catching up takes one round](reads-without-a-vote.md): it keeps what its two voters differ in, and marks the context.
 - [A turn's writes are saved as one shipment](shipments.md) (current, from level 13): a ninth of the messages, whether writes are full or short. It splits where a replica tells them apart.
 - [A read waits less for turns, repeats and the processor](waits-of-a-read.md): shorter turns, sooner repeats and short time slices, at the price of idle CPU.

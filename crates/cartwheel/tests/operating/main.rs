@@ -15,6 +15,7 @@ mod host_names;
 mod hung_disk;
 mod machine;
 mod metrics;
+mod profile;
 mod release;
 mod restart;
 mod restore;
