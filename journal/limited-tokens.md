@@ -30,6 +30,7 @@ An unlimited token pays one comparison of an enum's tag for each request, with n
 ## What was easy to miss
 
 - The overview names the busiest keys, and an export needs the overview. A limited token gets it without them.
+- The dashboard needed a token that could read every cart. The role `status` is a token with no keys, and gets that same overview. We did not widen `metrics`, since existing tokens would have gained access.
 - The slow log names keys, and `INFO` counts them. The first is refused, and the second leaves out the count.
 - A token can be narrowed between `MULTI` and `EXEC`, so the keys are checked again.
 - A tokens file that every user can read may narrow a token and never widen it, as it already could with roles.

@@ -41,10 +41,10 @@ function drawWork({ work, health }) {
   $("#work ul").replaceChildren(...work.map(row));
 }
 
-function drawHotKeys({ hot_keys: hot }) {
+function drawHotKeys({ hot_keys: hot, hides_keys: isHidden }) {
   const row = ({ space, key, per_second: rate }) =>
     bar("heat", html("code", { title: key }, html("small", {}, `${space}s/`), key), [html("b", {}, count(rate)), "/s"], rate / hot[0].per_second);
-  const none = html("li", { class: "idle" }, "No key stands out.");
+  const none = html("li", { class: "idle" }, isHidden ? "This token may not see keys." : "No key stands out.");
   $("#hot ul").replaceChildren(...(hot.length ? hot.slice(0, 5).map(row) : [none]));
 }
 

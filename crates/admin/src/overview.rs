@@ -58,6 +58,7 @@ pub(crate) async fn overview(
 fn without_keys(json: &[u8]) -> Bytes {
     let mut overview: serde_json::Value = serde_json::from_slice(json).expect("this node wrote it");
     overview["hot_keys"] = serde_json::json!([]);
+    overview["hides_keys"] = true.into();
     overview.to_string().into()
 }
 
@@ -182,6 +183,7 @@ fn summarise(
         by_owners_up,
         work: work.collect(),
         hot_keys: hot_keys(reports.values()),
+        hides_keys: false,
     };
     overview.health = health::judge(&overview);
     overview

@@ -31,6 +31,9 @@ pub struct Overview {
     pub by_owners_up: Vec<usize>,
     pub work: Vec<Work>,
     pub hot_keys: Vec<HotKey>,
+    /// The token may not read every key, so `hot_keys` is empty.
+    #[serde(default)]
+    pub hides_keys: bool,
 }
 
 impl Overview {

@@ -31,7 +31,9 @@ const ESCAPED: &AsciiSet = &CONTROLS.add(b' ').add(b'%').add(b'#');
 pub enum Role {
     /// Read /metrics, which names no cart
     Metrics,
-    /// Also read carts, objects and the cluster's status
+    /// Also see the dashboard and `cartwheel status`, without the hot keys
+    Status,
+    /// Also read carts, objects and the rest of the admin API
     Read,
     /// Also change carts and objects
     Write,
@@ -43,6 +45,7 @@ impl Role {
     pub fn name(self) -> &'static str {
         match self {
             Self::Metrics => "metrics",
+            Self::Status => "status",
             Self::Read => "read",
             Self::Write => "write",
             Self::Admin => "admin",
@@ -71,7 +74,7 @@ impl Proof {
     }
 }
 
-/// What a token may do, and to which keys.
+/// What a token may do, and to which keys. A role below [`Role::Read`] has none.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Access {
     pub role: Role,
@@ -85,11 +88,11 @@ impl Access {
     };
 
     fn new(role: Role, prefixes: Vec<Vec<u8>>) -> anyhow::Result<Self> {
-        let scope = if prefixes.is_empty() {
+        let scope = if prefixes.is_empty() && role >= Role::Read {
             Scope::Everything
         } else {
             ensure!(
-                matches!(role, Role::Read | Role::Write),
+                prefixes.is_empty() || matches!(role, Role::Read | Role::Write),
                 "only a read or write token can be limited to prefixes"
             );
             ensure!(
@@ -208,7 +211,7 @@ impl Grant {
             _ => bail!("line {number} must have a role, then a secret"),
         };
         let Ok(role) = role else {
-            bail!("line {number} must start with read, write, admin or metrics")
+            bail!("line {number} must start with read, write, admin, status or metrics")
         };
         let prefix = |word: &&str| Some(percent_decode_str(word.strip_prefix(LIMIT)?).collect());
         let Some(prefixes) = limits.iter().map(prefix).collect() else {

@@ -146,6 +146,11 @@ fn role_for(method: &Method, path: &str) -> Option<Role> {
     match *method {
         Method::GET | Method::HEAD if is_open => None,
         Method::GET | Method::HEAD if path == "/metrics" => Some(Role::Metrics),
+        Method::GET | Method::HEAD
+            if matches!(path, "/v1/admin/overview" | "/v1/admin/history") =>
+        {
+            Some(Role::Status)
+        }
         Method::GET | Method::HEAD => Some(Role::Read),
         Method::POST if path == batch::PATH => Some(Role::Read),
         _ if path.starts_with("/v1/carts/") || path.starts_with("/v1/objects/") => {
@@ -165,10 +170,11 @@ fn confine(path: &str, scope: &Scope) -> Result<(), &'static str> {
         ["", "v1", "carts" | "objects", key]
         | ["", "v1", "carts", key, "deadline" | "lines" | "take"] => has(key),
         ["", "v1", "carts", key, "merge-from", guest] => has(key) && has(guest),
-        // Their handlers keep to the scope. An import or export needs the last two.
+        // These name no key, or their handlers keep to the scope.
         ["", "v1", "carts" | "objects" | "changes" | "ring"]
         | ["", "v1", "batch", "read"]
-        | ["", "v1", "admin", "overview" | "settling"] => true,
+        | ["", "v1", "admin", "overview" | "history" | "settling"]
+        | ["", "metrics"] => true,
         _ => return Err(Scope::EVERY_KEY),
     };
     is_allowed.then_some(()).ok_or(Scope::OTHER_KEY)

@@ -299,10 +299,10 @@ impl<'a> Session<'a> {
         if role < spec.role {
             match role {
                 None => self.reject_stranger(reply),
-                Some(Role::Metrics) => self.reject(
+                Some(Role::Metrics | Role::Status) => self.reject(
                     Rejection::Forbidden,
                     "NOPERM",
-                    "this token may only read /metrics",
+                    "this token is only for monitoring, over HTTP",
                     reply,
                 ),
                 Some(_) => self.reject(

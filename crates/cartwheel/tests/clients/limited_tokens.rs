@@ -82,6 +82,8 @@ fn send(client: &mut Client, token: &str, request: &str, body: &str) -> Result<A
 fn every_http_route_refuses_other_keys_or_is_closed() -> Result<()> {
     let tenants = Tenants::start()?;
     let narrowed = [
+        "/metrics",
+        "/v1/admin/history",
         "/v1/admin/overview",
         "/v1/admin/settling",
         "/v1/batch/read",
@@ -267,5 +269,32 @@ fn listings_the_feed_the_overview_and_an_export_have_only_its_keys() -> Result<(
     assert_has(&said, "Exported 3 keys");
     assert_has(&said, "The token is limited");
     assert!(!fs::read_to_string(file)?.contains("bank"));
+    Ok(())
+}
+
+#[test]
+fn a_status_token_sees_the_cluster_and_no_key() -> Result<()> {
+    let tenants = Tenants::start()?;
+    let token = new_token(&tenants.node.cluster.dir().join("tokens"), "status")?;
+    let overview = wait_for("the token to work", PATIENCE, || {
+        tenants.get(&token, "/v1/admin/overview")
+    })?;
+    assert_eq!(overview["hides_keys"], true);
+    let api = tenants.get(&token, "/openapi.json")?;
+    for (path, methods) in api["paths"].as_object().unwrap() {
+        let is_open = path.starts_with("/health/")
+            || ["/metrics", "/v1/admin/overview", "/v1/admin/history"].contains(&path.as_str());
+        let path = path.replace(['{', '}'], "");
+        for method in methods.as_object().unwrap().keys() {
+            let status = tenants
+                .send(&token, &format!("{} {path}", method.to_uppercase()), "")?
+                .status;
+            assert_eq!(status != 403, is_open, "{method} {path}");
+        }
+    }
+    let mut till = tenants.redis(&token)?;
+    for command in ["HGETALL shop:{t}", "SCAN 0", "SLOWLOG GET"] {
+        assert_has(till.say(command)?, "-NOPERM ");
+    }
     Ok(())
 }

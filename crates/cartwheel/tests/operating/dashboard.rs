@@ -208,7 +208,7 @@ fn it_asks_for_a_token_if_the_node_does() -> Result<()> {
         ..spec(1)
     })?;
     let tokens = cluster.dir().join("tokens").display().to_string();
-    let token = add_token(&tokens, "read")?;
+    let token = add_token(&tokens, "status")?;
     let _node = cluster.run_beside(
         &[
             cluster.command("east-1"),
@@ -225,5 +225,6 @@ fn it_asks_for_a_token_if_the_node_does() -> Result<()> {
     browser.act("#token", "value", json!({"text": "a guess\n"}))?;
     browser.wait_until_shown("#health", "That token was refused.")?;
     browser.act("#token", "value", json!({"text": token + "\n"}))?;
-    browser.wait_until_shown("#datacenters", "1 of 1 up")
+    browser.wait_until_shown("#datacenters", "1 of 1 up")?;
+    browser.wait_until_shown("#hot", "This token may not see keys.")
 }
