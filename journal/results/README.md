@@ -1,6 +1,6 @@
 # Past runs
 
-[The manual](../../docs/results.md) has the current figures.
+[The manual](../../docs/results.md) has the current figures, and [the page before](before-0-4.md) those that it had until release 0.4.0.
 
 **Most figures in this folder were measured on version 0.1 (`71258fb`) or just before it, and have not been repeated.**
 The store has changed a great deal since: it [lost a quarter](../cost-of-correctness.md) of its speed, and has [won some back](cost.md). So
