@@ -58,9 +58,6 @@ impl Node {
 
     pub(super) fn advance_repair(&mut self, is_beat: bool) {
         let local = &mut self.local;
-        if local.pacer.is_resting() && !is_beat {
-            return;
-        }
         for (source, load) in self.repair.loads() {
             merge(local, source, load);
         }
@@ -86,7 +83,7 @@ impl Node {
         }
         if self.repair.is_in_a_hurry() {
             self.next_tick = self.next_tick.min(local.real_now);
-        } else if !local.pacer.has_time() && !local.pacer.is_resting() {
+        } else if !local.pacer.has_time() {
             let rest = Duration::from_micros(time::SLICE as u64);
             self.next_tick = self.next_tick.min(local.real_now + rest);
         }

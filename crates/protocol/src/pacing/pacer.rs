@@ -4,9 +4,6 @@
 //! no time to spare, and grows while it is all being used, between a floor and a ceiling. It is counted in bytes taken in. Work that moves few
 //! bytes is charged as the bytes that would take as long, or it would have no pace at all.
 //!
-//! A node with no idle time at all **gives way**: pulls, its own and its peers', get a small share of its time whatever the credit. That
-//! lasts only as long as the rush after a heal does.
-//!
 //! A pull must also read all that its source logs meanwhile, and no fixed floor keeps up with every rate of writes. So writes
 //! **earn** credit of their own, which pays only for that.
 
@@ -60,10 +57,6 @@ const LATE_SHARE: f64 = 0.02;
 const LEAST_IDLE_SHARE: f64 = 0.2;
 /// With less than this, the next job begins at the floor. The starting rate would stall clients for the beats that it takes to cut it.
 const AMPLE_IDLE_SHARE: f64 = 0.7;
-/// With less than this, it gives way: pulls take this share of its time, for so many beats. Each beat with time to spare earns one back.
-const NO_IDLE_SHARE: f64 = 0.05;
-const SHARE_WHILE_GIVING_WAY: f64 = 0.02;
-const MOST_BEATS_GIVEN: u32 = 100;
 /// Sending a row takes a fraction of the time that merging it does. So a strained source holds a pull to so many floors.
 const FLOORS_OF_A_SOURCE: f64 = 4.0;
 
@@ -83,8 +76,6 @@ pub(crate) struct Pacer {
     is_strained: bool,
     has_strained_source: bool,
     idle_share: f64,
-    is_giving_way: bool,
-    beats_given: u32,
 }
 
 impl Pacer {
@@ -103,8 +94,6 @@ impl Pacer {
             is_strained: false,
             has_strained_source: false,
             idle_share: 1.0,
-            is_giving_way: false,
-            beats_given: 0,
         };
         pacer.retune(pacing);
         pacer
@@ -165,11 +154,6 @@ impl Pacer {
             let least = FLOORS_OF_A_SOURCE * self.pacing.floor_bytes_per_second as f64;
             self.rate = self.rate.min(least.max(before * 0.75));
         }
-        self.is_giving_way = self.pacing.enabled
-            && self.idle_share < NO_IDLE_SHARE
-            && self.beats_given < MOST_BEATS_GIVEN;
-        self.beats_given = (self.beats_given + u32::from(self.is_giving_way))
-            .saturating_sub((!self.is_strained).into());
         self.retune(self.pacing);
         ran_out && self.rate < before
     }
@@ -189,11 +173,6 @@ impl Pacer {
         self.time_taken < time::SLICE
     }
 
-    /// Whether it is giving way, and the next slice is not due.
-    pub fn is_resting(&self) -> bool {
-        self.is_giving_way && !self.has_time()
-    }
-
     pub fn take_time(&mut self, micros: usize) {
         self.time_taken += micros;
     }
@@ -201,8 +180,7 @@ impl Pacer {
     /// Once a tick. Gives the seconds since the last time.
     pub fn refill(&mut self, now: Time) -> f64 {
         let seconds = (now - std::mem::replace(&mut self.refilled, now)).as_secs_f64();
-        let rested = (seconds * SHARE_WHILE_GIVING_WAY * 1e6).ceil() as usize;
-        self.time_taken = self.time_taken.saturating_sub(rested) * usize::from(self.is_giving_way);
+        self.time_taken = 0;
         self.credit = (self.arrears).share(self.rate * seconds, self.credit, self.rate * BURST);
         self.ran_out |= self.is_in_arrears();
         seconds
@@ -277,23 +255,23 @@ mod tests {
     }
 
     #[test]
-    fn a_node_with_no_time_at_all_gives_way_for_ten_seconds_and_again_only_after_a_rest() {
-        let mut now = Time::default();
-        let mut pacer = Pacer::new(Pacing::default(), now);
-        let mut slices_in_ten_seconds = |idle_share| {
-            pacer.set_idle_share(idle_share);
-            let takes_slice = |tick: &u32| {
-                _ = tick.is_multiple_of(50) && pacer.adjust();
-                now += Duration::from_millis(2);
-                pacer.refill(now);
-                let has_time = pacer.has_time();
-                pacer.take_time(time::SLICE * usize::from(has_time));
-                has_time
-            };
-            (0..5000).filter(takes_slice).count() / 100
-        };
-        let hundreds = [0.0, 0.0, 0.1, 0.0, 0.5, 0.0].map(&mut slices_in_ten_seconds);
-        assert_eq!(hundreds, [4, 50, 50, 50, 50, 4]);
+    fn pulls_keep_to_the_floor_on_a_node_with_no_idle_time() {
+        const ROW_BYTES: usize = 200;
+        let (pacing, mut now) = (Pacing::default(), Time::default());
+        let mut pacer = Pacer::new(pacing, now);
+        pacer.set_idle_share(0.0);
+        let mut pulled = 0;
+        for tick in 0..2500_u32 {
+            _ = tick.is_multiple_of(50) && pacer.adjust();
+            now += Duration::from_millis(2);
+            pacer.refill(now);
+            while pacer.has_time() && pacer.has_credit() {
+                pacer.take_time(time::of_merging(ROW_BYTES));
+                pacer.spend_on_load(ROW_BYTES as i64);
+                pulled += ROW_BYTES as u64;
+            }
+        }
+        assert!(pulled >= 5 * pacing.floor_bytes_per_second, "{pulled}");
     }
 
     #[test]
