@@ -110,6 +110,8 @@ counters! {
     reads_not_shared,
     /// Rows that went ahead of a read in a rejoin, to spare it a second round
     rows_pushed,
+    /// Long rows that went to a reader as what had changed since it last got them
+    rows_patched,
     /// Read repairs left to Merkle repair because too many were waiting
     read_repairs_skipped,
     /// Offers of dots made to other nodes

@@ -245,6 +245,7 @@ impl Balloting {
         let (poll, keys) = ((draft.manner, owners), (draft.subjects, draft.particulars));
         let mut ballot = Ballot::new(&mut local.turn(), id, poll, keys, clearance);
         (ballot.canvass.poll).stand_for(draft.parties.iter().map(|it| it.len()).sum());
+        ballot.takes_patches &= draft.parties[0][0].apart() == Apart::No;
         let needs_context = |it: &usize| !draft.parties[*it].iter().all(|it| it.wants.only_shows);
         let places = (0..draft.parties.len()).filter(needs_context);
         ballot.push(&local.turn(), places);

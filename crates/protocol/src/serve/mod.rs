@@ -144,8 +144,8 @@ impl Serve {
             Item::Request(tag, Request::Replica(request)) => {
                 (self.replica).receive(turn, &mut self.holdings, from, tag, request)
             }
-            Item::Reply(tag, reply) => {
-                turn.peers.settle(from, tag, &reply);
+            Item::Reply(tag, mut reply) => {
+                turn.peers.settle(from, tag, &mut reply);
                 match reply {
                     Reply::Word(word) => self.saving.hear(turn, from, tag, &word),
                     Reply::Copy(news) => {

@@ -54,6 +54,7 @@ pub(crate) struct Peers {
     quorums: KnownQuorums,
     pub keepers: super::Keepers,
     pub pushed: super::Pushed,
+    pub patches: super::read::patching::Patches,
     following: Following,
     me: NodeId,
     /// How many there were at the end of the last turn.
@@ -200,6 +201,7 @@ impl Peers {
             quorums: KnownQuorums::default(),
             keepers: Default::default(),
             pushed: Default::default(),
+            patches: Default::default(),
             following: Following::default(),
             me,
             members: 0,
@@ -653,8 +655,11 @@ impl Peers {
     }
 
     /// To be shown every reply, whether or not its request is still under way.
-    pub fn settle(&mut self, from: NodeId, tag: Tag, reply: &Reply) {
-        let duties: &[Duty] = match reply {
+    pub fn settle(&mut self, from: NodeId, tag: Tag, reply: &mut Reply) {
+        if let Reply::Answers(answers) = reply {
+            self.patches.apply(self.now, from, answers);
+        }
+        let duties: &[Duty] = match &*reply {
             Reply::Stranded { .. }
             | Reply::Word(Word {
                 is_partial: true, ..
@@ -976,6 +981,7 @@ impl Peers {
     pub fn tick(&mut self) {
         self.prompt_members = None;
         self.pushed.tick(self.now);
+        self.patches.tick(self.now);
         self.review_partings();
         self.time_laggards_again();
         self.review_interests();

@@ -37,6 +37,8 @@ pub(crate) struct Ballot {
     /// The life of this node's disk.
     run: Id,
     answers: SmallVec<[Answer; 2]>,
+    /// Not if its key has been left out of an earlier one.
+    pub takes_patches: bool,
 }
 
 /// One key of a ballot.
@@ -58,7 +60,7 @@ pub(crate) struct Subject {
 pub(crate) enum Setback {
     /// It has so many bytes.
     TooLarge(usize),
-    /// It would have delayed the other keys.
+    /// It would have delayed the other keys, or was a patch of a row that this node lacks.
     LeftOut,
 }
 
@@ -218,6 +220,7 @@ impl Ballot {
             particulars,
             run: turn.run,
             answers: SmallVec::new(),
+            takes_patches: turn.peers.patches.has_room(),
         }
     }
 
@@ -258,6 +261,7 @@ impl Ballot {
             particulars: self.particulars.clone(),
             run: self.run,
             answers: answers.collect(),
+            takes_patches: self.takes_patches,
         }
     }
 
@@ -334,6 +338,7 @@ impl Ballot {
                     false => Copies::Fit,
                 },
                 evidence: manner.evidence,
+                takes_patches: self.takes_patches,
             };
             match level >= Level::V13 {
                 true => ToReplica::Question(question),
@@ -430,13 +435,15 @@ impl Ballot {
                 } else {
                     // A context must not have what one disk alone has shown.
                     (!is_own_shown && rest.iter().all(|it| it.row == first.row)).then_some(())?;
+                    let is_beyond = |row: &Arc<Row>| row.has_merged(&own.row);
                     let row = match others.pop() {
-                        Some(row) => Arc::new(row),
-                        None if first.row == encoded => now.clone(),
-                        None => Arc::new(Row::decode(&first.row).ok()?),
-                    };
+                        Some(row) => Some(Arc::new(row)).filter(is_beyond),
+                        None if first.row == encoded => Some(now.clone()).filter(is_beyond),
+                        None => {
+                            (turn.peers.patches).decode_beyond(key, first, (&own.row, own.digest))
+                        }
+                    }?;
                     others.clear();
-                    row.has_merged(&own.row).then_some(())?;
                     if only_shows || !(Arc::ptr_eq(&row, &now) || now.covers(&row)) {
                         // Otherwise the row could not change in place.
                         drop(now);

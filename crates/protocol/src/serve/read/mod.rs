@@ -6,6 +6,7 @@
 mod ballot;
 mod canvass;
 mod page;
+pub(super) mod patching;
 pub(super) mod pushing;
 pub(super) mod question;
 pub(crate) mod quorum;

@@ -4,6 +4,7 @@ use cartwheel_causal::{Dot, Row};
 use cartwheel_ring::Key;
 use serde::{Deserialize, Serialize};
 
+use super::patching::Patch;
 use super::receipts::Tips;
 use crate::Message;
 use crate::expiry::{Evidence, Witness};
@@ -22,6 +23,8 @@ pub(crate) struct Question {
     pub start: Option<Box<(Dot, Row)>>,
     pub copies: Copies,
     pub evidence: Evidence,
+    /// If not, the replica is also to forget what it has sent of these keys.
+    pub takes_patches: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -41,6 +44,8 @@ pub(crate) struct Answers {
     pub is_mixed: bool,
     /// Each with the place of its key. There is none for a row that the asker has, nor any if the replica is unfit.
     pub pages: Vec<(u8, Page)>,
+    /// Only on the way: see [`super::patching`].
+    pub patches: Vec<Patch>,
     /// The places of rows that are too large to go with others.
     pub left_out: Vec<u8>,
     pub witness: Option<Box<Witness>>,
@@ -116,6 +121,7 @@ impl From<&Ask> for Question {
             start: Some(Box::new((ask.page, ask.unwanted.clone()))),
             copies: ask.copies.clone(),
             evidence: ask.evidence,
+            takes_patches: false,
         }
     }
 }
@@ -140,6 +146,7 @@ impl Answers {
                 vote,
                 is_mixed: false,
                 pages: Vec::from_iter(page.map(|it| (0, it))),
+                patches: Vec::new(),
                 left_out: Vec::new(),
                 witness,
             }),

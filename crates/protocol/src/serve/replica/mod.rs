@@ -11,6 +11,7 @@ use cartwheel_ring::{Key, NodeId};
 use self::confirming::Confirming;
 pub(crate) use self::showing::Seat;
 use super::holdings::Holdings;
+use super::read::patching;
 use super::{CopyNews, Reply, Tag, ToReplica, Turn, Word};
 use crate::store::{Hold, StoreUnavailable};
 use crate::{Map, Time};
@@ -137,6 +138,12 @@ impl Replica {
                     match showing::answer(turn, holdings, request)? {
                         (answer, true) => {
                             return self.confirming.defer(turn, (from, tag), answer, None);
+                        }
+                        (Reply::Answers(answers), false)
+                            if let ToReplica::Question(question) = request =>
+                        {
+                            patching::reply(turn, (from, tag), question, answers);
+                            return Ok(());
                         }
                         (answer, false) => answer,
                     }

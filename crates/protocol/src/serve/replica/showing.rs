@@ -77,6 +77,7 @@ fn answers(
         vote,
         is_mixed,
         pages,
+        patches: Vec::new(),
         left_out,
         witness: turn.witness(question.evidence),
     };
