@@ -323,6 +323,7 @@ impl Holdings {
         let held: usize = self.episodes.iter().map(|it| it.partitions.len()).sum();
         if held == 0 {
             turn.peers.part_company();
+            turn.peers.pushed.forget_short();
         }
         if turn.now - self.reviewed >= REST_PER_PARTITION * held as u32 && turn.store.is_open() {
             self.reviewed = turn.now;

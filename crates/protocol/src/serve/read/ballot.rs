@@ -227,16 +227,24 @@ impl Ballot {
     /// Has this node's copies at these places go ahead of its question, if that is likely to spare them a second round.
     pub fn push(&mut self, turn: &Turn, places: impl Iterator<Item = usize>) {
         let poll = &mut self.canvass.poll;
-        let has_returned = |it: &NodeId| pushing::returned(turn, *it, poll.has_holders()).is_some();
-        if poll.readiness(turn.me) < Readiness::Quorum || !poll.owners.iter().any(has_returned) {
+        let returned = |it: &NodeId| pushing::returned(turn, *it, poll.has_holders());
+        let returned = poll.owners.iter().filter_map(returned).min();
+        let Some(returned) = returned.filter(|_| poll.readiness(turn.me) == Readiness::Quorum)
+        else {
             return;
-        }
+        };
         for subject in places.map(|it| &self.subjects[it]) {
             let settled = (turn.partitions.everywhere).on_w_through(subject.partition);
             if let Some(Glimpse { page, row, digest }) = &subject.own
                 && subject.key.space() == Space::Cart
                 && !page.row.is_empty()
-                && !settled.is_some_and(|batch| turn.store.has_had_since(*digest, batch))
+                && !settled.is_some_and(|batch| {
+                    (turn.peers.pushed).has_left_alone(
+                        turn.store.id_of(&subject.key),
+                        batch,
+                        returned,
+                    ) || turn.store.has_had_since(*digest, batch)
+                })
             {
                 poll.ahead.push(Unsettled {
                     key: subject.key.clone(),

@@ -10,10 +10,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use cartwheel_causal::Row;
 use cartwheel_ring::{Key, NodeId};
+use fixedbitset::FixedBitSet;
 
 use crate::message::Id;
 use crate::serve::{Item, Request, Tag, ToReplica, Turn};
-use crate::store::{Digest, Parcel};
+use crate::store::{Digest, Parcel, RowId};
 use crate::time::millis;
 use crate::timing::serve::REJOIN;
 use crate::{Map, Time};
@@ -26,12 +27,23 @@ const MEMORY: Duration = Duration::from_mins(1);
 const PAUSE: Duration = millis(25);
 /// A voter that lacks any earlier receipts takes no row.
 const MOST_RECEIPTS: u64 = 128;
+/// That is 128 KB, in which a minute's outage of a busy node sets one bit in twenty.
+const SHORT_BITS: usize = 1 << 20;
 
-/// By the hash of each key, the copy that an owner was last pushed, and when.
 #[derive(Default)]
 pub(crate) struct Pushed {
+    /// By the hash of each key, the copy that an owner was last pushed, and when.
     copies: Map<(u64, NodeId), (Digest, Time)>,
     latest: Time,
+    /// While this node is a holder.
+    short: Option<ShortRows>,
+}
+
+/// A bit for each row that has had a short write, with the batch and the time of the first.
+struct ShortRows {
+    rows: FixedBitSet,
+    batch: u64,
+    since: Time,
 }
 
 /// This node's copy of a cart, which W owners are not known to have.
@@ -49,6 +61,31 @@ impl Pushed {
             self.copies = Map::default();
         }
     }
+
+    pub fn note_short(&mut self, row: RowId, batch: u64, now: Time) {
+        let short = self.short.get_or_insert_with(|| ShortRows {
+            rows: FixedBitSet::with_capacity(SHORT_BITS),
+            batch,
+            since: now,
+        });
+        short.rows.insert(bit_of(row));
+    }
+
+    pub fn forget_short(&mut self) {
+        self.short = None;
+    }
+
+    /// Whether this node was cut off from when W owners had the `settled` batch until one `returned`, and took no write to the row.
+    /// Whatever has changed that has then come from the others. Those become holders too, but only as the cut heals.
+    pub fn has_left_alone(&self, row: RowId, settled: u64, returned: Time) -> bool {
+        self.short.as_ref().is_some_and(|it| {
+            settled < it.batch && it.since + REJOIN < returned && !it.rows.contains(bit_of(row))
+        })
+    }
+}
+
+fn bit_of(row: RowId) -> usize {
+    u32::from_le_bytes(*row.hash.last_chunk().expect("it has 12 bytes")) as usize % SHORT_BITS
 }
 
 /// When an owner came back, if it may yet lack what this node stored while it was away.

@@ -62,6 +62,8 @@ impl Replica {
             };
             let holding = match terms.keeping {
                 Keeping::Holding { backer, audience } => {
+                    let row = turn.store.id_of(&load.delta.parcel.key);
+                    (turn.peers.pushed).note_short(row, turn.store.latest_batch(), turn.now);
                     Some(holdings.hold(turn, partition, backer, audience))
                 }
                 Keeping::Plain => None,
