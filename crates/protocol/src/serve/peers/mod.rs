@@ -12,6 +12,7 @@ mod parting;
 mod probes;
 mod quorums;
 mod roll;
+mod warming;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -107,6 +108,7 @@ pub(crate) struct Peers {
     pub last_silence_ended: Option<Time>,
     /// The last of the silent that was called.
     recalled: NodeId,
+    warming: warming::Warming,
 }
 
 /// A time in which a peer remembers what it has been asked: one session, with one life of its disk.
@@ -239,6 +241,7 @@ impl Peers {
             next_recall: now,
             last_return: now,
             last_silence_ended: None,
+            warming: Default::default(),
         }
     }
 
@@ -836,6 +839,12 @@ impl Peers {
     }
 
     fn judge(&mut self, node: NodeId, link: Standing) {
+        if link != Standing::Silent
+            && self.link(node) == Standing::Silent
+            && self.must_warm_up(node)
+        {
+            return;
+        }
         let now = self.now;
         let peer = self.record(node);
         let before = std::mem::replace(&mut peer.link, link);
@@ -982,6 +991,7 @@ impl Peers {
         self.prompt_members = None;
         self.pushed.tick(self.now);
         self.patches.tick(self.now);
+        self.end_warm_up();
         self.review_partings();
         self.time_laggards_again();
         self.review_interests();
