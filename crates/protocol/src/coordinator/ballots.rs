@@ -141,6 +141,7 @@ impl Ballots {
             if may_leave {
                 let (mut readers, first) = (take(&mut line.readers), drafts.len());
                 let mut left = readers.len();
+                local.store.warm(readers.iter().map(|it| &it.key));
                 for reader in readers.drain(..) {
                     self.place(local, (&mut drafts, first), owners, (reader, left));
                     left -= 1;

@@ -164,11 +164,7 @@ impl Poll {
         if std::mem::replace(&mut self.followed, news) == news {
             return;
         }
-        for holder in self
-            .partitions
-            .iter()
-            .flat_map(|it| turn.peers.holders.of(*it))
-        {
+        for holder in turn.peers.holders.of_any(&self.partitions) {
             let is_same = |it: &Holder| it.backer == holder.backer;
             if !turn.peers.unlisted().contains(&holder.node) && !turn.view.is_present(holder.node) {
                 // It has gone, but may yet be listed again.

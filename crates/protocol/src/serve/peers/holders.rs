@@ -70,10 +70,21 @@ impl super::Peers {
 
 impl KnownHolders {
     pub fn of(&self, partition: Partition) -> Vec<Holder> {
-        let sets = self.by_partition.get(partition).into_iter().flatten();
-        sets.flat_map(|it| &self.by_set[it])
-            .map(|it| it.1)
-            .collect()
+        self.of_any(&[partition]).collect()
+    }
+
+    /// Those of any of these partitions, which mostly have the same.
+    pub fn of_any(&self, partitions: &[Partition]) -> impl Iterator<Item = Holder> {
+        let mut sets = SmallVec::<[Serial; 8]>::new();
+        let known = partitions
+            .iter()
+            .filter_map(|it| self.by_partition.get(*it));
+        for set in known.flatten() {
+            if !sets.contains(set) {
+                sets.push(*set);
+            }
+        }
+        (sets.into_iter().flat_map(|it| &self.by_set[&it])).map(|it| it.1)
     }
 
     pub(super) fn has(&self, node: NodeId) -> bool {
