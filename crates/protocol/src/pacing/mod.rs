@@ -5,8 +5,6 @@
 //! - `loans`: how it gets the shares that its neighbours do not use.
 
 mod arrears;
-#[cfg(test)]
-mod known_issues;
 pub(crate) mod links;
 mod loans;
 pub(crate) mod pacer;

@@ -621,10 +621,13 @@ impl Poll {
     fn wanted_for_holders(&self, peers: &Peers) -> Few {
         let has_answered = |node| self.voice(node).is_some_and(|it| it.answered.is_some());
         let is_in_reach = |node: &NodeId| peers.standing(*node, Duty::Reading) != Standing::Silent;
+        let is_in_reach =
+            |node: &NodeId| is_in_reach(node) && !peers.was_warming_up(*node, self.waiter.since);
         let may_back = |Voter { node, run }| {
             self.owners.contains(&node)
                 && !self.has_replied(node)
                 && peers.will_back(node)
+                && is_in_reach(&node)
                 && peers.run(node).is_none_or(|it| it == run)
         };
         let mut wanted = Few::new();

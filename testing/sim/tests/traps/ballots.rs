@@ -271,3 +271,50 @@ fn a_removal_takes_the_twin_of_an_add_whose_receipt_is_on_two_of_six_owners() {
     assert_eq!(cluster.shows(2, &key), "nothing");
     cluster.finish();
 }
+
+/// A cart of several datagrams, and a node that has no copy of it and has just read it.
+fn a_long_cart() -> (Cluster, Key, [Host; 2]) {
+    let key = cart("k");
+    let (mut cluster, [owner, ..]) = nine(&key);
+    let mut lines = everywhere("mug");
+    let name = |it: u64| format!("{:x}", it.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    (lines.changes).extend((1..200).map(|it| Change::Add(name(it), 1)));
+    cluster.save(owner, &key, lines);
+    let stranger = cluster.strangers(&key)[0];
+    assert_eq!(cluster.shows(stranger, &key).matches(", ").count(), 199);
+    (cluster, key, [owner, stranger])
+}
+
+#[test]
+fn a_long_row_that_is_read_again_comes_as_what_has_changed() {
+    let (mut cluster, key, [owner, stranger]) = a_long_cart();
+    let whole = cluster.count_if_any(|item| item.answers_read() && item.bytes() > 500);
+    for mugs in 2..10 {
+        cluster.save(owner, &key, everywhere("mug"));
+        for _ in 0..2 {
+            let shown = cluster.shows(stranger, &key);
+            assert!(shown.ends_with(&format!(", {mugs} mug")), "{shown}");
+        }
+    }
+    assert_eq!(whole.get(), 0);
+    assert!(cluster.counters().get("rows_patched") >= 32);
+    cluster.finish();
+}
+
+/// The second answers say only that the row is as it was in the first.
+#[test]
+fn a_patch_that_overtakes_its_base_has_the_row_asked_for_whole() {
+    let (mut cluster, key, [owner, stranger]) = a_long_cart();
+    cluster.save(owner, &key, everywhere("mug"));
+    let is_first = Rc::new(Cell::new(true));
+    let holds = is_first.clone();
+    cluster.hold(move |item| holds.get() && item.to == stranger && item.answers_read());
+    let first = cluster.submit(stranger, &key, Request::Read(crate::sharing::strict(2)));
+    cluster.run_for(millis(24));
+    is_first.set(false);
+    assert!(cluster.shows(stranger, &key).ends_with(", 2 mug"));
+    cluster.release();
+    cluster.wait(first);
+    assert!(cluster.says(first).ends_with(", 2 mug"));
+    cluster.finish();
+}

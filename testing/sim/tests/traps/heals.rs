@@ -57,3 +57,52 @@ fn an_edit_stays_behind_a_request_that_its_read_took_for_settled() {
         assert_eq!(shown, "7 pen", "the edit shows beside the mug");
     }
 }
+
+/// Both sides have filled their links to the other as the cut began, and both have edited the carts.
+#[test]
+fn no_read_waits_for_what_a_busy_link_replays_at_a_heal() {
+    let keys = Vec::from_iter((0..50).map(|it| cart(&format!("{{k}}{it}"))));
+    let (mut cluster, [_, b, c]) = nine(&keys[0]);
+    cluster.isolate(&[&neighbours(&cluster, b)[..], &[b]].concat());
+    for (number, key) in keys.iter().cycle().take(500).enumerate() {
+        cluster.begin([b, c][number / 50 % 2], key, add("mug", 1));
+        cluster.run_for(millis(2));
+    }
+    cluster.run_for(seconds(8));
+    cluster.mend_all();
+    let reads = Vec::from_iter(keys.iter().cycle().take(1000).map(|key| {
+        cluster.run_for(millis(2));
+        cluster.submit(c, key, Request::Read(strict(2)))
+    }));
+    reads.iter().for_each(|read| _ = cluster.wait(*read));
+    let times = reads.iter().map(|it| cluster.operation(*it));
+    let longest = times.map(|it| it.end - it.start).max();
+    assert!(longest < Some(35_000), "one took {longest:?} µs");
+    assert_eq!(cluster.says(reads[0]), "5 mug");
+    assert_eq!(cluster.says(reads[999]), "10 mug");
+    cluster.finish();
+}
+
+/// The others had every cart, but had yet to say so.
+#[test]
+fn a_holder_pushes_only_the_rows_that_it_has_changed_in_a_cut() {
+    let keys = Vec::from_iter((0..20).map(|it| cart(&format!("{{k}}{it}"))));
+    let (mut cluster, [_, b, _]) = nine(&keys[0]);
+    cluster.run_for(seconds(5));
+    for key in &keys {
+        cluster.save(b, key, add("mug", 1));
+    }
+    cluster.isolate(&[&neighbours(&cluster, b)[..], &[b]].concat());
+    cluster.save(b, &keys[0], add("pen", 1));
+    cluster.run_for(seconds(5));
+    cluster.hold(|item| item.may_bring_rows());
+    cluster.mend_all();
+    cluster.run_for(seconds(3));
+    assert_eq!(cluster.shows(b, &keys[0]), "1 mug, 1 pen");
+    for key in &keys[1..] {
+        assert_eq!(cluster.shows(b, key), "1 mug");
+    }
+    assert_eq!(cluster.counters().get("rows_pushed"), 1);
+    cluster.release();
+    cluster.finish();
+}

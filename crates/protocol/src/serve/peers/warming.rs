@@ -4,6 +4,8 @@
 //! turned to it at once would wait several round trips. So peers are taken for silent a little longer, while the channel replays
 //! those losses, and then all come back together. That is no different from a heal that is noticed later, and fits into the two
 //! seconds that a heal may take to be known. A large or strained cluster has no such time to spare.
+//!
+//! A read that began in the warm-up ends as it began. If it turned to those peers too, it would take up to three round trips.
 
 use std::time::Duration;
 
@@ -24,6 +26,7 @@ const BUSY_BYTES: usize = 8 << 10;
 #[derive(Default)]
 pub(super) struct Warming {
     until: Option<Time>,
+    /// Those that have answered, and have yet to be judged.
     back: Vec<NodeId>,
 }
 
@@ -45,6 +48,14 @@ impl Peers {
             self.warming.back.push(node);
         }
         must
+    }
+
+    /// Whether it was silent at that time only to warm up, or came back within a moment.
+    pub fn was_warming_up(&self, node: NodeId, at: Time) -> bool {
+        self.warming.until.is_some_and(|until| {
+            let is_within = |ended: Time| at < ended && until <= ended && ended < until + WARM_UP;
+            at + WARM_UP >= until && self.silence_ended(node).is_some_and(is_within)
+        })
     }
 
     pub(super) fn end_warm_up(&mut self) {
