@@ -77,7 +77,7 @@ fn no_read_waits_for_what_a_busy_link_replays_at_a_heal() {
     reads.iter().for_each(|read| _ = cluster.wait(*read));
     let times = reads.iter().map(|it| cluster.operation(*it));
     let longest = times.map(|it| it.end - it.start).max();
-    assert!(longest < Some(35_000), "one took {longest:?} µs");
+    assert!(longest < Some(35_000_000), "one took {longest:?} ns");
     assert_eq!(cluster.says(reads[0]), "5 mug");
     assert_eq!(cluster.says(reads[999]), "10 mug");
     cluster.finish();
