@@ -62,11 +62,11 @@ fn an_edit_stays_behind_a_request_that_its_read_took_for_settled() {
 #[test]
 fn no_read_waits_for_what_a_busy_link_replays_at_a_heal() {
     let keys = Vec::from_iter((0..50).map(|it| cart(&format!("{{k}}{it}"))));
-    let (mut cluster, [_, b, c]) = nine(&keys[0]);
-    cluster.isolate(&[&neighbours(&cluster, b)[..], &[b]].concat());
-    for (number, key) in keys.iter().cycle().take(500).enumerate() {
-        cluster.begin([b, c][number / 50 % 2], key, add("mug", 1));
-        cluster.run_for(millis(2));
+    let (mut cluster, [a, _, c]) = nine(&keys[0]);
+    cluster.isolate(&[&neighbours(&cluster, a)[..], &[a]].concat());
+    for (number, key) in keys.iter().cycle().take(1000).enumerate() {
+        cluster.begin([a, c][number / 50 % 2], key, add("mug", 1));
+        cluster.run_for(millis(1));
     }
     cluster.run_for(seconds(8));
     cluster.mend_all();
@@ -78,8 +78,8 @@ fn no_read_waits_for_what_a_busy_link_replays_at_a_heal() {
     let times = reads.iter().map(|it| cluster.operation(*it));
     let longest = times.map(|it| it.end - it.start).max();
     assert!(longest < Some(35_000_000), "one took {longest:?} ns");
-    assert_eq!(cluster.says(reads[0]), "5 mug");
-    assert_eq!(cluster.says(reads[999]), "10 mug");
+    assert_eq!(cluster.says(reads[0]), "10 mug");
+    assert_eq!(cluster.says(reads[999]), "20 mug");
     cluster.finish();
 }
 

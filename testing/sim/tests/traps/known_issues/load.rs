@@ -49,11 +49,15 @@ fn a_megabyte() -> Write {
 #[test]
 #[should_panic = "the rejoin has stalled the cluster"]
 fn a_busy_cluster_keeps_up_when_a_data_center_rejoins() {
+    (0..6).for_each(rejoin_a_busy_cluster);
+}
+
+fn rejoin_a_busy_cluster(seed: u64) {
     let shape = Shape {
         partitions: 64,
         ..unwatched(3)
     };
-    let (mut cluster, mut number) = (Cluster::settled(shape, 0), 0);
+    let (mut cluster, mut number) = (Cluster::settled(shape, seed), 0);
     cluster
         .hosts()
         .for_each(|it| cluster.starve(it, taking(Duration::from_micros(500))));
