@@ -49,7 +49,7 @@ fn a_megabyte() -> Write {
 #[test]
 #[should_panic = "the rejoin has stalled the cluster"]
 fn a_busy_cluster_keeps_up_when_a_data_center_rejoins() {
-    (0..6).for_each(rejoin_a_busy_cluster);
+    (0..6).rev().for_each(rejoin_a_busy_cluster);
 }
 
 fn rejoin_a_busy_cluster(seed: u64) {
