@@ -54,6 +54,7 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [No lease without a timekeeper](no-lease-without-a-timekeeper.md) (current, but writes now wait every lease out): a data center's only machine reads by quorum. [A patch](no-lease-without-a-timekeeper.patch) that waits every lease out took writes past 2 s.
 - [A starved node slows its clock, and closes its door early](overloads-that-end.md): a starved node slows its clock and closes its door early, which took 120 nodes from 600 writes a second to 25,000.
 - [One poll for the reads of a turn](ballots.md): one poll for all the reads of a turn, and a row that goes ahead of its question in a rejoin.
+- [A long row goes to its reader as a patch of the last](patched-answers.md).
 - [A saturated node of a large cluster slows its clock, and lateness keeps a write near its owners](saturated-clusters.md): 600 real nodes stopped for good in any overload, until a node with no time to spare slowed its clock too.
 - [A read seldom takes a second round trip](second-rounds.md): why reads took them in an outage, and how a crowd backs off from a hot cart.
 - [No command waits to be first on its connection](shared-connections.md): transactions, scripts and reads of large carts.

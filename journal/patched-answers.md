@@ -1,3 +1,7 @@
+---
+topic: Reads and writes
+---
+
 # A long row goes to its reader as a patch of the last
 
 *2027-01-10. Status: current. It amends [second rounds](second-rounds.md).*
