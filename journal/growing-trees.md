@@ -55,7 +55,7 @@ The last row has a lighter load, so it does not show that change alone.
 
 Merging in slices showed no gain in speed. It took read p99 from 189 to 93 ms, but that is of under 1,000 requests.
 
-[The results](../docs/results.md#large-nodes) have the runs at the target's rate. With 4,000 operations a second, neither an old disk of 30 million keys nor an empty one of 3 million had caught up when the run was ended at 110 s.
+[The results](results/before-0-4.md#large-nodes) have the runs at the target's rate. With 4,000 operations a second, neither an old disk of 30 million keys nor an empty one of 3 million had caught up when the run was ended at 110 s.
 The old disk of 30 million first voted after 20 s, and last after 188 s. Its peers fetched 179,000 rows meanwhile, and it fetched 106,000.
 
 Loans are measured only in the simulator. A node whose own share would have taken three minutes refilled within 30 s.
