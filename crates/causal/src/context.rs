@@ -25,7 +25,7 @@ use crate::moves::among;
 use crate::row::{DEAD, Run, State};
 use crate::scratch::with_table;
 use crate::takings::Caveats;
-use crate::{Field, Lane, Malformed, Row, TAKINGS_FIELD, Timestamp};
+use crate::{Field, Lane, Malformed, Row, Span, TAKINGS_FIELD, Timestamp};
 
 /// A field of this length or more is known by a hash of this length, so that a cart's context does not
 /// repeat its long names, and no shorter name can pass for a hash.
@@ -115,12 +115,25 @@ impl Context {
     /// The context of the same client, once it knows of `news` too.
     #[must_use]
     pub fn updated(&self, news: &Row) -> Self {
-        Self {
-            row: self.row.merge(&Self::of(news).row),
-            deadline: self.deadline,
-            records: self.records.clone(),
-            caveats: self.caveats.updated(news),
-        }
+        let mut updated = self.clone();
+        updated.update(news);
+        updated
+    }
+
+    /// The same, in place.
+    pub fn update(&mut self, news: &Row) {
+        self.row.merge_in(&Self::of(news).row);
+        self.caveats = self.caveats.updated(news);
+    }
+
+    pub fn has_seen_any(&self, span: Span) -> bool {
+        self.row.has_seen_any(span)
+    }
+
+    /// As [`Row::warm`].
+    #[inline]
+    pub fn warm(&self) {
+        self.row.warm();
     }
 
     /// Every dot that was seen, live or dead.

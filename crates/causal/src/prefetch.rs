@@ -2,7 +2,7 @@
 
 const LINE_BYTES: usize = 64;
 /// The processor fetches the rest of a longer list by itself, as that is walked.
-const MOST_LINES: usize = 12;
+const MOST_LINES: usize = 24;
 
 /// Fetches a value, or the start and the end of a long one.
 #[inline(always)]

@@ -305,11 +305,15 @@ impl Buffer {
 
     /// `None` if it knows nothing of the key, and `Some(None)` if it knows that it was deleted.
     pub fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
-        let entry = self.entries.find(widen(self.hash(key)), |entry| {
-            entry.key.of(&self.bytes) == key
-        });
-        let is_in_deleted_range =
-            || !self.deleted_ranges.is_empty() && self.deleted_ranges.contains(&key.to_vec());
+        let find =
+            || (self.entries).find(widen(self.hash(key)), |it| it.key.of(&self.bytes) == key);
+        let entry = (!self.entries.is_empty()).then(find).flatten();
+        // Most keys are far from all of them, and need not be copied.
+        let ends = self.deleted_ranges.first().zip(self.deleted_ranges.last());
+        let is_in_deleted_range = || {
+            ends.is_some_and(|(first, last)| (&first.start[..]..&last.end[..]).contains(&key))
+                && self.deleted_ranges.contains(&key.to_vec())
+        };
         entry
             .and_then(|entry| self.own_change(entry.key))
             .or_else(|| is_in_deleted_range().then_some(None))

@@ -11,6 +11,8 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
+use cartwheel_causal::prefetch;
+
 use super::writers::{Destination, Writer};
 use crate::time::millis;
 use crate::timing::write::{ANSWER_WITHIN, LONGEST_GATHERING};
@@ -47,6 +49,11 @@ pub(super) struct Convoy {
 }
 
 impl Convoy {
+    /// Has the processor fetch its riders, which have left its caches during any wait.
+    pub fn warm(&self) {
+        self.riders.iter().take(8).for_each(prefetch);
+    }
+
     pub fn is_stalled(&self, now: Time) -> bool {
         now - self.since >= ANSWER_WITHIN
     }
@@ -179,6 +186,7 @@ impl Convoys {
 
     pub fn next_to_leave(&mut self) -> Option<Convoy> {
         let next = self.leaving.pop_front()?;
+        self.leaving.front().inspect(|it| it.warm());
         self.passengers -= 1;
         Some(next)
     }

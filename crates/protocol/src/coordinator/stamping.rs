@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cartwheel_causal::{Allocation, Context, Plan, Row, Stamp, Timestamp};
+use cartwheel_causal::{Allocation, Context, Dots, Plan, Row, Stamp, Timestamp};
 
 use crate::expiry::{self, Given, RENEWAL_GRACE, Renewal, Review, Vouching, is_expiry_field};
 use crate::idempotency::KeyedRequest;
@@ -299,14 +299,14 @@ impl Stamping {
 
     /// A write with no dots from an issuer has a stamp only if it is a graft.
     fn with_stamp(&self, delta: Row, stamp: Stamp, Allocation { spans, .. }: &Allocation) -> Row {
-        let issued = Row::killing(spans.iter().copied());
+        let issued = Dots::from_iter(spans.iter().copied());
         let is_named = self.stamped.as_ref().is_some_and(|it| it.is_named);
         let name = self
             .request
             .filter(|_| is_named)
             .and_then(|it| it.name_at(stamp.made));
         expiry::stamped(delta, Stamp { name, ..stamp }, |span| {
-            issued.is_empty() || issued.has_seen(span)
+            issued.is_empty() || issued.within(span).next().is_some()
         })
     }
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cartwheel_causal::{Actor, Allocation, Field, Row};
+use cartwheel_causal::{Actor, Allocation, Field, Row, prefetch};
 use cartwheel_ring::{Key, NodeId};
 use smallvec::SmallVec;
 
@@ -61,6 +61,9 @@ impl Writing {
         tag: Tag,
         reply: serve::Reply,
     ) -> Progress {
+        prefetch(self);
+        self.convoy.warm();
+        self.convoy.riders.iter().for_each(Writer::warm);
         match reply {
             serve::Reply::Offer(offer) if self.can_use(&offer.grants) => {
                 if self.errand.take_offer(home, tag) {

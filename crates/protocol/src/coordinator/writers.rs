@@ -314,6 +314,12 @@ impl Writer {
         }
     }
 
+    /// Has the processor fetch what it points to.
+    pub fn warm(&self) {
+        self.delta.warm();
+        self.context.iter().for_each(Context::warm);
+    }
+
     pub fn renews(&self) -> bool {
         self.renewing.is_some()
     }
@@ -462,7 +468,7 @@ impl Writer {
 
     /// Whether its context has any of these dots.
     pub fn has_seen(&self, Allocation { spans, .. }: &Allocation) -> bool {
-        (self.context.iter()).any(|it| spans.iter().any(|span| it.dots().has_seen_any(*span)))
+        (self.context.iter()).any(|it| spans.iter().any(|span| it.has_seen_any(*span)))
     }
 
     /// Whether it gives a deadline, and its client has gone. The key may since have been deleted by a command that could not see it,
@@ -562,13 +568,17 @@ impl Writer {
         contexts.flat_map(|it| idempotency::from_context(&it.records))
     }
 
-    fn updated_context(&self, is_degraded: bool) -> Option<Context> {
-        let old = self.context.as_ref()?;
-        let mut context = match &self.issuers_dead {
-            Some(dead) => old.updated(&self.delta.merge(dead)),
-            None => old.updated(&self.delta),
-        };
+    fn take_updated_context(&mut self, is_degraded: bool) -> Option<Context> {
+        self.context.as_ref()?;
         let receipts = Vec::from_iter(self.receipts());
+        let mut context = self.context.take()?;
+        match self.issuers_dead.take() {
+            Some(mut dead) => {
+                dead.merge_in(&self.delta);
+                context.update(&dead)
+            }
+            None => context.update(&self.delta),
+        }
         if !receipts.is_empty() {
             let seen = context.dots().merge(&self.delta.ended());
             let even_ended = is_degraded || self.plan.is_for_an_object;
@@ -653,7 +663,7 @@ impl Writer {
         laggards: Laggards,
     ) -> Box<Saved> {
         let degraded = degraded || self.was_degraded;
-        let (context, renewing) = (self.updated_context(degraded), self.renewing.as_ref());
+        let (context, renewing) = (self.take_updated_context(degraded), self.renewing.as_ref());
         let delta = match renewing {
             Some(it) => self.delta.merge(&it.delta),
             None => std::mem::take(&mut self.delta),

@@ -264,11 +264,12 @@ pub fn member(id: NodeId) -> Bytes {
     join(MEMBERS, &[&id.0.to_be_bytes()])
 }
 
-pub fn attempts(generation: u32, partition: Partition, id: IdempotencyId) -> Bytes {
-    join(
-        ATTEMPTS,
-        &[&generation.to_be_bytes(), &partition.0.to_be_bytes(), &id.0],
-    )
+pub fn attempts(generation: u32, partition: Partition, id: IdempotencyId) -> [u8; 19] {
+    let mut entry = [ATTEMPTS; 19];
+    entry[1..5].copy_from_slice(&generation.to_be_bytes());
+    entry[5..7].copy_from_slice(&partition.0.to_be_bytes());
+    entry[7..].copy_from_slice(&id.0);
+    entry
 }
 
 pub fn receipts(cluster: &Layout, generation: u32, key: &Key, first: Dot) -> Bytes {

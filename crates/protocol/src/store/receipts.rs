@@ -4,6 +4,7 @@
 //! A node has no clock that outlasts a crash, so both are filed by generation instead of by time: a new generation begins after
 //! each spell of running, lookups try the last two, and older ones are dropped whole. So are those of a row that was let go.
 
+mod recent;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use cartwheel_causal::{Dot, Dots, Row, Span};
 use cartwheel_ring::{Key, Partition};
 use smallvec::SmallVec;
 
+pub(super) use self::recent::RecentReceipts;
 use super::{Keyed, Store, StoreUnavailable, layout, read_all};
 use crate::Time;
 use crate::idempotency::{self, IdempotencyId, MAX_IN_CONTEXT, Receipt, Receipts};
@@ -127,7 +129,7 @@ impl Store {
             }
             if known.len() > before {
                 let entry = layout::attempts(generation, partition, group[0].request.id);
-                (self.staging).set(entry, Some(idempotency::pack_attempts(&known)));
+                (self.staging).set_copy(&entry, Some(&idempotency::pack_attempts(&known)));
             }
         }
         let is_new = |it: &Receipt| !own.receipts().contains(it.dot);
@@ -137,7 +139,8 @@ impl Store {
         for run in runs.flat_map(|run| run.chunks(MAX_IN_ENTRY)) {
             let entry = layout::receipts(&self.layout, generation, key, run[0].dot);
             self.staging.set(entry, Some(idempotency::pack(run)));
-            self.receipts_filed_in = Some(self.staging.filling_batch());
+            let row = self.id_of(key);
+            (self.recent_receipts).add(row, run, self.staging.filling_batch());
         }
         self.has_receipts = true;
         Ok(Row::merge_all(&mut aliases))
@@ -154,7 +157,29 @@ impl Store {
         if wanted.is_empty() {
             return Ok(Receipts::default());
         }
-        let (key, unwanted) = (&self.nameless(key), held.without(wanted));
+        let key = &self.nameless(key);
+        let mut values = self.recent_receipts.among(self.id_of(key), wanted);
+        let older = &wanted.without(&values.iter().map(|it| it.dot.span()).collect());
+        if !older.is_empty() {
+            values.extend(self.stored_receipts(key, held, older, most)?);
+            values.sort();
+        }
+        let until = values.get(most).map(|it| it.dot);
+        values.truncate(most);
+        let passed = Dots::from_iter(wanted.spans().filter_map(|it| it.within(Dot::FIRST, until)));
+        let found = values.iter().map(|it| it.dot.span()).collect();
+        Ok(Receipts::new(values, passed.and(held).without(&found)))
+    }
+
+    /// The first of them, in order, and more than `most` if there are so many.
+    fn stored_receipts(
+        &mut self,
+        key: &Key,
+        held: &Dots,
+        wanted: &Dots,
+        most: usize,
+    ) -> Result<Vec<Receipt>, StoreUnavailable> {
+        let unwanted = held.without(wanted);
         let skipped = Vec::from_iter(unwanted.spans().filter(|it| it.units() > WORTH_A_SEEK));
         let skipped_before = |span: &Span| skipped.partition_point(|it| it < span);
         let spans = Vec::from_iter(wanted.spans());
@@ -175,12 +200,7 @@ impl Store {
                 break;
             }
         }
-        outcome?;
-        let until = values.get(most).map(|it| it.dot);
-        values.truncate(most);
-        let passed = Dots::from_iter(wanted.spans().filter_map(|it| it.within(Dot::FIRST, until)));
-        let found = values.iter().map(|it| it.dot.span()).collect();
-        Ok(Receipts::new(values, passed.and(held).without(&found)))
+        outcome.map(|()| values)
     }
 
     /// More than `most`, if there are so many.
@@ -222,7 +242,7 @@ impl Store {
     }
 
     fn first_unsynced_receipts(&self, key: &Key, most: usize) -> Receipts {
-        if (self.receipts_filed_in).is_none_or(|batch| self.staging.is_durable(batch)) {
+        if !self.recent_receipts.has_unsynced(|| self.id_of(key)) {
             return Receipts::default();
         }
         let key = self.nameless(key);
@@ -277,6 +297,7 @@ impl Store {
                     [0, self.age.generation() - 1].map(|it| layout::generation(tag, it));
                 self.staging.drop_range(from, until);
             }
+            self.recent_receipts.forget();
         }
         let stored =
             postcard::to_stdvec(&self.age.steps).expect("a number can be written to memory");

@@ -363,6 +363,7 @@ impl Numbering {
             return self.witnessed.extend(self.removals.remove_entry(&asker));
         };
         if self.asks.remove(&asker).is_some() {
+            cartwheel_ring::tighten(&mut self.asks);
             turn.counters.allocations += u64::from(entry != turn.me);
             turn.peers.reply(entry, tag, Reply::Offer(offer));
         }

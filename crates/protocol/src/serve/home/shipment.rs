@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cartwheel_causal::Timestamp;
+use cartwheel_causal::{Timestamp, prefetch};
 use cartwheel_ring::{Key, NodeId, Owners};
 use smallvec::{SmallVec, smallvec};
 
@@ -154,6 +154,8 @@ impl Shipment {
     }
 
     pub fn hear(&mut self, turn: &mut Turn, shared: &mut Shared, from: (NodeId, u16), word: &Word) {
+        prefetch(self);
+        self.cargo.writes.iter().for_each(prefetch);
         self.split(word.places);
         for lot in &mut self.lots {
             if !lot.places.among(word.places).is_empty() {

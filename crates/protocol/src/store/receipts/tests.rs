@@ -208,3 +208,25 @@ fn twins_that_first_meet_after_an_upgrade_count_once() {
     while !pull_page(&mut east, &mut west) {}
     assert_eq!(mugs(&mut east), 1);
 }
+
+#[test]
+fn recent_receipts_are_given_without_the_disk_and_older_ones_from_it() {
+    let disk = Memory::default();
+    let mut store = disk.open();
+    let all = Vec::from_iter((0..40).map(|it| attempt(0, it, it as u32)));
+    all.iter().for_each(|it| keep(&mut store, &delta(it)));
+    disk.sync(&mut store, 0);
+    let held = store.receipt_dots(&cart()).unwrap();
+    let first = |store: &mut Store, wanted: &Dots, most| {
+        let receipts = store.receipts(&cart(), &held, wanted, most).unwrap();
+        receipts.values().to_vec()
+    };
+    for most in [1, 30, 40] {
+        assert_eq!(first(&mut store, &held, most), all[..most]);
+    }
+
+    let tag = layout::RECEIPTS;
+    (store.staging).drop_range(vec![tag].into(), vec![tag + 1].into());
+    disk.sync(&mut store, 1);
+    assert_eq!(first(&mut store, &held.latest(8), 8), all[32..]);
+}
