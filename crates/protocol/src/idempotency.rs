@@ -21,6 +21,7 @@ pub(crate) mod carrying;
 pub(crate) mod lifetime;
 mod packing;
 
+use std::collections::BinaryHeap;
 use std::num::NonZeroU64;
 
 use bytes::Bytes;
@@ -173,25 +174,23 @@ pub(crate) fn for_context<'a>(
     even_ended: bool,
 ) -> Bytes {
     let live = Dots::from_iter(row.live_spans());
-    let is_needed = |it: &&Receipt| it.is_among(&live) || (even_ended && it.is_seen_by(row));
-    let mut receipts = Vec::from_iter(receipts.filter(is_needed));
-    receipts.sort_by_cached_key(|it| {
-        let time = lifetime::unmarked(it.allocation.timestamp);
-        std::cmp::Reverse((it.is_among(&live), time, it.dot))
-    });
+    let rank = |it: &'a Receipt| {
+        let (is_live, time) = (
+            it.is_among(&live),
+            lifetime::unmarked(it.allocation.timestamp),
+        );
+        (is_live || (even_ended && it.is_seen_by(row))).then_some((is_live, time, it))
+    };
+    // Of a hot cart's hundreds, only the first few need be put in order.
+    let mut ranked = BinaryHeap::from_iter(receipts.filter_map(rank));
+    let receipts = std::iter::from_fn(|| Some(ranked.pop()?.2));
     let mut room = MAX_CONTEXT_BYTES;
     let fits = |it: &&Receipt| {
         room.checked_sub(it.bytes())
             .inspect(|left| room = *left)
             .is_some()
     };
-    let mut chosen = Vec::from_iter(
-        receipts
-            .into_iter()
-            .filter(fits)
-            .take(MAX_IN_CONTEXT)
-            .cloned(),
-    );
+    let mut chosen = Vec::from_iter(receipts.filter(fits).take(MAX_IN_CONTEXT).cloned());
     chosen.sort();
     match chosen.is_empty() {
         true => Bytes::new(),

@@ -86,7 +86,10 @@ impl Store {
         partition: Partition,
         id: IdempotencyId,
     ) -> Result<Vec<Receipt>, StoreUnavailable> {
-        for generation in self.age.kept().filter(|_| self.has_receipts) {
+        if !self.has_receipts || self.recent_receipts.is_unknown(id) {
+            return Ok(Vec::new());
+        }
+        for generation in self.age.kept() {
             if let Some(stored) = self
                 .staging
                 .get(&layout::attempts(generation, partition, id))?
@@ -95,6 +98,7 @@ impl Store {
                     .ok_or_else(|| self.staging.damaged(UNDECODABLE));
             }
         }
+        self.recent_receipts.note_unknown(id);
         Ok(Vec::new())
     }
 
@@ -130,6 +134,7 @@ impl Store {
             if known.len() > before {
                 let entry = layout::attempts(generation, partition, group[0].request.id);
                 (self.staging).set_copy(&entry, Some(&idempotency::pack_attempts(&known)));
+                self.recent_receipts.note_known(group[0].request.id);
             }
         }
         let is_new = |it: &Receipt| !own.receipts().contains(it.dot);
@@ -140,7 +145,7 @@ impl Store {
             let entry = layout::receipts(&self.layout, generation, key, run[0].dot);
             self.staging.set(entry, Some(idempotency::pack(run)));
             let row = self.id_of(key);
-            (self.recent_receipts).add(row, run, self.staging.filling_batch());
+            (self.recent_receipts).note_filed(row, run, self.staging.filling_batch());
         }
         self.has_receipts = true;
         Ok(Row::merge_all(&mut aliases))
@@ -158,10 +163,17 @@ impl Store {
             return Ok(Receipts::default());
         }
         let key = &self.nameless(key);
-        let mut values = self.recent_receipts.among(self.id_of(key), wanted);
-        let older = &wanted.without(&values.iter().map(|it| it.dot.span()).collect());
+        let row = self.id_of(key);
+        let mut values = self.recent_receipts.among(row, wanted);
+        let mut older = wanted.without(&values.iter().map(|it| it.dot.span()).collect());
+        // A read asks each of its sources for all. One that has let go of its row may still have the values.
+        if self.cursors.has_kept_all(row.partition, 0) {
+            older = older.and(held);
+        }
         if !older.is_empty() {
-            values.extend(self.stored_receipts(key, held, older, most)?);
+            let stored = self.stored_receipts(key, held, &older, most)?;
+            self.recent_receipts.note_read(row, &stored);
+            values.extend(stored);
             values.sort();
         }
         let until = values.get(most).map(|it| it.dot);
