@@ -61,6 +61,14 @@ impl Awaits {
         }
     }
 
+    pub(crate) fn named(&self) -> impl Iterator<Item = NodeId> {
+        let named = match self {
+            Self::These(named) => Some(named),
+            Self::Anybody | Self::Undecided => None,
+        };
+        named.into_iter().flatten().copied()
+    }
+
     /// Those that both await.
     pub(crate) fn common(&self, other: &Self) -> Self {
         match self {

@@ -1,5 +1,6 @@
 //! The owners of every partition, across the data centers.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use smallvec::SmallVec;
@@ -254,8 +255,7 @@ impl Ring {
             return;
         }
         let mut groups = vec![SmallVec::<[usize; 4]>::from_slice(&waiting)];
-        let group_of = |partition| {
-            let owners = self.eventual_owners(partition);
+        let mut group_of = |owners: &[NodeId]| {
             let holds_it_up = |it: &usize| owners.iter().any(|owner| awaits(*it).includes(*owner));
             let group = SmallVec::from_iter(waiting.iter().copied().filter(holds_it_up));
             if !groups.contains(&group) && (group.is_empty() || groups.len() < MAX_EARLIER_CIRCLES)
@@ -264,7 +264,16 @@ impl Ring {
             }
             groups.iter().position(|it| *it == group).unwrap_or(0) as u8
         };
-        let placed_by = layout.all_partitions().map(group_of).collect();
+        // Hundreds wait in a founding, and name nobody. Owners that nobody names are all alike to them.
+        let named = BTreeSet::from_iter(waiting.iter().flat_map(|it| awaits(*it).named()));
+        let mut known = BTreeMap::new();
+        let place = |partition| {
+            let owners = self.eventual_owners(partition);
+            let likeness = owners.iter().map(|it| named.get(it).copied());
+            *(known.entry(SmallVec::<[_; 6]>::from_iter(likeness)))
+                .or_insert_with(|| group_of(&owners))
+        };
+        let placed_by = layout.all_partitions().map(place).collect();
         let before = |group: SmallVec<_>| {
             circle
                 .before(group.into_iter())
