@@ -65,11 +65,20 @@ The loop never waits for the disk, and a sync takes about a hundredth of a write
 
 - **Hot carts set the tail, at every rate.** Uncapped, the hottest cart would get 341,000 requests a second of the 7 million. We used the target's cap of 5,000 writes, which is 17,500 requests. At 2.4 million 8 carts reach it, and at 7 million 28. Their owners have up to six times the median node's requests.
   An owner that keeps up sends no more than other nodes do. Two that had fallen behind sent about 4 KB a reply, and filled their clients' buffers a hundred times a second. Delay makes contexts old, and [old contexts make rows long](hot-rows.md). The largest context was 41 KB.
-- **A hot cart's backlog spreads in the generator**, whose thread also sends the other carts of the same owners. So about 5% of all requests wait for eight carts. A shop's pipelined connections would do the same.
+- **A hot cart's backlog spreads in the generator**, whose thread also sends the other carts of the same owners. Eight carts get 6% of all requests, so one or two that fall behind are the slowest 1%. A shop's pipelined connections would do the same.
 - **These machines cannot judge 50 ms.** Their hosts took a fifth of the median machine's time, and that alone makes a read three times slower. The same machines were not robbed for long, so we could not choose better ones. Even on calm machines 10% of reads took over 50 ms, and we did not separate those whose other owners were on robbed ones.
 - **A half-idle node is dear.** At 3,900 requests a second each costs 119 µs, and at 9,200 it costs 73. So doubling the load took the median core from 46% to 68%.
 - **The profile is flat.** Copying memory is 9 to 10%, lookups in hash tables 6%, and no other function of ours is over 2.2%.
 - **One cart through all 600 nodes no longer stalls them.** With no other load it took 5,000 writes and 5,000 reads a second for 24 s, with a context of 2 KB. But its three owners were saturated, with 25,000 packets a second each, and a typical read took 0.5 s.
+
+## Two causes, traced
+
+**Founding.** Each node spent 27 s of CPU, and its loop stopped for up to a second at a time. A founder that is no seed waits for anybody, and each new ring asked, for each of 16,384 partitions, whether each waiting member was held up by it.
+Owners that no waiting member names are all alike, so the answer is now worked out once for them. At 120 nodes on a busy machine a node's CPU fell from 3.9 s to 1.5, in one run each, although the second build was the less optimised.
+
+**What a hot cart is made of when its owner is behind.** We guessed at the issuers that clients' failovers bring. It had six. But this cart of seven lines had 98, and a context of 3.3 KB.
+After each clear the workload adds new items, and a clear with an old context must leave those. So the lines grow with the delay, the replies with the lines, and the delay with the replies. Those adds are truly concurrent, and we left the workload as it is.
+About 1 KB of the context was 268 lanes with nothing live in them, which is ours.
 
 ## Sixty nodes first
 
@@ -84,5 +93,9 @@ With one connection from a thread, a hot cart's owner was 10 s behind in a cut a
 
 - That the hosts would take no more from 146 machines than from 17, and that what they took would follow our load. They took as much at 2.4 million as at 7.
 - That hints were not draining after a heal. We had copied the servers' samples before the run ended.
-- Twice the preload ended after the agreed start, and the generators quit. Once it was because copying a changed file to 146 machines took 35 s. That cost 50 core-hours, of the 304 that the 600 nodes took.
+- Three times the preload ended after the agreed start, and the generators quit. They can now be told the start afterwards, with `--start-file`. Once it was because copying a changed file to 146 machines took 35 s. That cost 50 core-hours, of the 304 that the 600 nodes took.
 - The recorder flagged 28 refusals here, and 109 at sixty nodes, of adds to a field that held text. They were right: the checker excused that only in a write of one add.
+
+## A rehearsal of the long run
+
+**The question, written first.** Do joins, leaves and a hot cart in an outage of minutes break anything under load, on real links? They have never been run together above 60,000 requests a second, and the long run can be paid for only once. Fifty-four nodes on nine machines are enough to show it.

@@ -23,8 +23,9 @@ mod tls;
 mod wire;
 mod workload;
 
+use std::io::ErrorKind;
 use std::ops::{Range, RangeInclusive};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
@@ -53,16 +54,15 @@ pub fn run(options: &Options) -> Result<()> {
     let report = match options.merge.as_slice() {
         [] => {
             let mut bench = Bench::preload(&options.addr, &options.load)?;
-            let start = options
-                .load
-                .start_at
-                .map_or(UNIX_EPOCH, |at| UNIX_EPOCH + Duration::from_secs(at));
-            let warm_up_start = match (
-                options.load.start_at,
-                start.duration_since(SystemTime::now()),
-            ) {
-                (None, _) => Instant::now(),
-                (Some(_), wait) => {
+            let start_at = match &options.start_file {
+                Some(file) => Some(await_time_in(file)?),
+                None => options.load.start_at,
+            };
+            let warm_up_start = match start_at {
+                None => Instant::now(),
+                Some(at) => {
+                    let start = UNIX_EPOCH + Duration::from_secs(at);
+                    let wait = start.duration_since(SystemTime::now());
                     Instant::now() + wait.context("the preload ended after --start-at")?
                 }
             };
@@ -86,6 +86,23 @@ pub fn run(options: &Options) -> Result<()> {
         report.tally.seed
     );
     Ok(())
+}
+
+/// The line must be whole, since it may be read while it is being written.
+fn await_time_in(file: &Path) -> Result<u64> {
+    eprintln!("preloaded; waiting for a line in {}", file.display());
+    loop {
+        match std::fs::read_to_string(file) {
+            Ok(line) if line.ends_with('\n') => {
+                let time = line.trim().parse();
+                return time.with_context(|| format!("{} holds no Unix time", file.display()));
+            }
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                return Err(error).with_context(|| format!("reading {}", file.display()));
+            }
+            _ => thread::sleep(Duration::from_millis(100)),
+        }
+    }
 }
 
 fn merge(files: &[PathBuf]) -> Result<Report> {

@@ -22,6 +22,10 @@ pub struct Options {
     #[command(flatten)]
     pub load: Load,
 
+    /// After the preload, wait until this file holds a Unix time, and take that for --start-at. So nobody need guess how long the slowest shard takes.
+    #[arg(long, value_name = "FILE")]
+    pub start_file: Option<PathBuf>,
+
     // Gains output that a program can parse; there is nothing to measure. Off because people read tables. Turn it on in
     // scripts, and for shards. See journal/load-generator.md.
     /// Print the report as JSON, with the histograms that --merge needs.
