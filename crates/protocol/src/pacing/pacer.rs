@@ -16,6 +16,8 @@ use crate::{Pacing, Time};
 pub(crate) mod cost {
     use crate::store::Parcel;
 
+    /// Beginning a scan. After an outage, a stand-in has a few hints in each of thousands of partitions.
+    pub const SOUGHT: i64 = 768;
     pub const SCANNED: i64 = 16;
     pub const RELEASED: i64 = 96;
     pub const KEPT: i64 = 96;

@@ -96,7 +96,8 @@ fn release_chunk(
         chunk.push((row.digest(), row.key));
         ControlFlow::Continue(())
     })?;
-    turn.pacer.spend(cost::SCANNED * chunk.len() as i64);
+    let rows = chunk.len() as i64;
+    (turn.pacer).spend(cost::SOUGHT * rows.min(1) + cost::SCANNED * rows);
     chunk.retain(|(digest, key)| {
         let hash = turn.layout.hash_of(key);
         turn.store.has_had_since(*digest, through) && !keepers.is_lacked(RowId { partition, hash })
