@@ -101,7 +101,7 @@ are noise. Unlabelled figures are µs of CPU.
 
 Compaction threads run at niceness 6, which gives them a fifth of a contended core. We chose that over a rate limit,
 because a fixed rate is either too slow for a busy node or no protection. We reasoned our way to the value 6, and did
-not try others.
+not try others. *2027-01-10: it is [now 13](flushes-in-idle-time.md).*
 
 With 20 million rows (2.3 GiB of tables, all in the page cache; one run on the overloaded machine), a new row took 9.1
 µs, a rewrite 10.6, a cold read 13.0 and a missing row 3.0. The disk held 0.81 bytes for each stored byte, memory was

@@ -12,7 +12,7 @@ use crate::listener::Stream;
 
 /// An idle connection keeps a buffer of this size.
 const KEPT_BYTES: usize = 2 << 10;
-/// One that has more replies to make keeps this much. Growing it again in each round took a fiftieth of a busy node.
+/// One that has more replies to make keeps this much. Growing it again in each round took a hundredth of a busy node.
 const KEPT_WHILE_BUSY: usize = 16 << 10;
 /// A reply of up to this size needs no permit of its own.
 const SMALL_REPLY_BYTES: usize = 16 << 10;
