@@ -237,6 +237,11 @@ impl Limits {
         self.connections_in(Group::Listener(protocol))
     }
 
+    /// On every listener, since the node started.
+    pub fn connections_accepted(&self) -> u64 {
+        self.table().ids_issued
+    }
+
     pub(super) fn connections_in(&self, group: Group) -> usize {
         self.table().count(group)
     }

@@ -40,7 +40,8 @@ pub fn info(shared: &Shared, wanted: Args) -> String {
         "used_memory:{resident}\r\nused_memory_rss:{resident}\r\nmaxmemory:0\r\nmaxmemory_policy:noeviction"
     );
     let commands = (shared.store.handle).with_meter(|meter, _| meter.commands.by_name.clone());
-    let (stats, by_command) = (stats(&commands), by_command(&commands));
+    let stats = stats(&commands, shared.limits.connections_accepted());
+    let by_command = by_command(&commands);
     let sections = [
         ("Server", server.as_str()),
         ("Clients", &clients),
@@ -79,10 +80,12 @@ pub fn with_keyspace(others: String, keys: Option<u64>) -> String {
 }
 
 /// They count HTTP requests too.
-fn stats(commands: &[(&str, Tally)]) -> String {
+fn stats(commands: &[(&str, Tally)], connections: u64) -> String {
     let all: u64 = commands.iter().map(|(_, it)| it.count).sum();
     let errors: u64 = commands.iter().map(|(_, it)| it.wrong + it.refused).sum();
-    format!("total_commands_processed:{all}\r\ntotal_error_replies:{errors}\r\nevicted_keys:0")
+    format!(
+        "total_connections_received:{connections}\r\ntotal_commands_processed:{all}\r\ntotal_error_replies:{errors}\r\nevicted_keys:0"
+    )
 }
 
 /// The times are those that clients waited, and not the processor's.

@@ -165,6 +165,7 @@ fn redis_exporter_reports_the_keys_and_the_commands() -> Result<()> {
     })?;
     assert!((keys / f64::from(KEYS) - 1.0).abs() < 0.15, "{keys}");
     assert_eq!(metric("redis_up", &[])?, 1.0);
+    assert!(metric("redis_connections_received_total", &[])? >= 2.0);
     assert_has(redis.say("INFO stats")?, "total_error_replies:0");
     assert_eq!(
         metric("redis_commands_total", &["cmd=\"hincrby\""])?,
