@@ -46,6 +46,9 @@ impl Peers {
         let must = self.warming.until > Some(self.now);
         if must && !self.warming.back.contains(&node) {
             self.warming.back.push(node);
+            // Or its replies to what the cut lost would show it stuck, and writes would stay short.
+            let now = self.now;
+            self.record(node).debts.excuse(now);
         }
         must
     }
