@@ -165,6 +165,8 @@ pub struct Review<'a> {
     pub cleared: &'a Row,
     /// It ends a merge that moved all that the cart had when that began.
     pub empties: bool,
+    /// It is an edit whose home had all that its read found. Whatever else the replicas have is concurrent, so its step may stand.
+    pub has_met_no_lag: bool,
     /// The merge of the replicas' outlines from before the write, if any had a doubt, and one of the home's from any time.
     pub outlines: Option<(&'a Row, &'a Row)>,
     /// The latest of their clocks.
@@ -194,6 +196,7 @@ impl Review<'_> {
             let steps = match after.merge(&correction.ended).has_line(DEADLINE) {
                 // The step is that of a removal which has shared its delta.
                 true if self.renewal.is_some() || self.delta.ended().is_empty() => Row::default(),
+                true if self.has_met_no_lag => Row::default(),
                 true => Step::amendments_in(homes, before),
                 false => Step::dots_in(&after),
             };

@@ -140,6 +140,7 @@ impl World {
         let amendment = tracing.and_then(|it| it.0.amendment(before, delta, now));
         let outlines = (before, &amendment.unwrap_or_default());
         let review = Review {
+            has_met_no_lag: false,
             delta: &delta.hiding_moves(),
             stamp: Some(stamp),
             renewal,

@@ -205,6 +205,7 @@ fn a_late_attempt_does_not_bring_back_the_line_that_its_retry_added_in_time() {
     let nothing = &Row::default();
     let amendment = |copy| {
         let review = Review {
+            has_met_no_lag: false,
             delta,
             stamp: Some(stamp_at_home(&cart, nothing, Timestamp(500), false)),
             renewal: None,

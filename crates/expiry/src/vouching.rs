@@ -23,7 +23,7 @@ pub struct Vouching {
     youngest: Row,
     /// The flags that each copy of the read had.
     flags: Row,
-    is_degraded: bool,
+    pub is_degraded: bool,
 }
 
 impl Vouching {

@@ -6,6 +6,8 @@
 //! Each convoy costs its owners a walk over the whole row, and a row grows with the writes in flight. So the more convoys a key has
 //! under way, and the slower its last one was, the longer the next gathers. Owners that slow down are thus sent fewer, however many
 //! requests there are.
+//!
+//! Edits do not count. They wait in line at their home, which lets one through at a time, so a long line is no sign of slow owners.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -46,6 +48,7 @@ pub(super) struct Convoy {
     weight: usize,
     /// Of its route.
     hash: u64,
+    is_edit: bool,
 }
 
 impl Convoy {
@@ -74,6 +77,8 @@ pub(super) struct Convoys {
 #[derive(Default)]
 struct Traffic {
     under_way: u32,
+    /// Those that are under way beside these.
+    edits: u32,
     /// The place of the convoy that new riders join.
     open: Option<usize>,
     last_left: Time,
@@ -99,7 +104,10 @@ impl Traffic {
     }
 
     fn send(&mut self, now: Time, convoy: &mut Convoy) {
-        (self.under_way, self.last_left) = (self.under_way + 1, now);
+        match convoy.is_edit {
+            true => self.edits += 1,
+            false => (self.under_way, self.last_left) = (self.under_way + 1, now),
+        }
         (convoy.left, convoy.passengers) = (now, convoy.riders.len() - 1);
     }
 }
@@ -126,6 +134,7 @@ impl Convoys {
                     passengers: 0,
                     weight,
                     hash,
+                    is_edit: false,
                 });
             }
         }
@@ -138,6 +147,7 @@ impl Convoys {
             self.passengers += riders.len();
             let mut convoy = Convoy {
                 route: route.clone(),
+                is_edit: riders[0].turn.is_some(),
                 riders,
                 since,
                 left: now,
@@ -195,8 +205,13 @@ impl Convoys {
     pub fn arrived(&mut self, now: Time, convoy: &Convoy) {
         self.passengers -= convoy.passengers;
         let traffic = self.traffic.get_mut(&convoy.hash).expect("it has left");
-        (traffic.under_way, traffic.last_took) = (traffic.under_way - 1, now - convoy.left);
-        if traffic.under_way == 0 && traffic.open.is_none() {
+        match convoy.is_edit {
+            true => traffic.edits -= 1,
+            false => {
+                (traffic.under_way, traffic.last_took) = (traffic.under_way - 1, now - convoy.left)
+            }
+        }
+        if traffic.under_way + traffic.edits == 0 && traffic.open.is_none() {
             self.traffic.remove(&convoy.hash);
             cartwheel_ring::tighten(&mut self.traffic);
         } else if traffic.open.is_some() {

@@ -34,6 +34,8 @@ pub(super) struct Stamping {
     is_reviewed: bool,
     /// Its review hears no second clock.
     pub is_on_one_node: bool,
+    /// See [`Review::has_met_no_lag`].
+    pub has_met_no_lag: bool,
     /// An owner has turned its renewal back.
     is_too_late: bool,
     /// The records that a correction has ended. They are no part of what the client wrote.
@@ -206,7 +208,12 @@ impl Stamping {
         }
     }
 
-    /// Call each time that its delta is sent. A write that knows of a deadline is to be reviewed before its own flags shake that.
+    /// Whether a degraded read has vouched for its renewal. That is shaken from the start, and replaces the others that it knows of.
+    pub fn renews_in_an_outage(&self) -> bool {
+        self.vouching.as_ref().is_some_and(|it| it.is_degraded) && self.renewal().is_some()
+    }
+
+    /// Call each time that its delta is sent. Any other write that knows of a deadline is to be reviewed before its own flags shake that.
     pub fn flag_early(
         &mut self,
         is_cut_off: bool,
@@ -215,10 +222,11 @@ impl Stamping {
         allocation: &Allocation,
     ) {
         self.early_flags = None;
-        if is_cut_off
-            && context.is_some_and(|it| !it.last_field().is_some_and(is_expiry_field))
-            && !expiry::is_involved(delta)
-        {
+        let knows_of_none = || {
+            context.is_some_and(|it| !it.last_field().is_some_and(is_expiry_field))
+                && !expiry::is_involved(delta)
+        };
+        if is_cut_off && (self.renews_in_an_outage() || knows_of_none()) {
             let flags = self.flags(delta, context, allocation);
             self.early_flags = (!flags.is_empty()).then(|| flags.into());
         }
@@ -257,6 +265,7 @@ impl Stamping {
             ends_first: &occasion.ends_first,
             cleared: &self.cleared,
             empties: self.empties,
+            has_met_no_lag: self.has_met_no_lag,
             outlines: findings
                 .outlines
                 .as_deref()

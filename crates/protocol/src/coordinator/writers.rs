@@ -590,6 +590,18 @@ impl Writer {
         Some(context)
     }
 
+    pub fn may_flag_early(&self) -> bool {
+        self.has_context() || self.stamping.renews_in_an_outage()
+    }
+
+    /// Whether it is an edit that has kept its turn at a home which had all that its read found.
+    fn has_met_no_lag(&self) -> bool {
+        let Some(((_, basis), home)) = self.turn.as_ref().zip(self.saved_by) else {
+            return false;
+        };
+        self.takes_turn && !basis.0.was_degraded && basis.0.reading.has_all_at(home)
+    }
+
     /// Call each time that its delta is sent.
     pub fn flag_early(&mut self, is_cut_off: bool) {
         let (context, is_cut_off) = (self.context.as_ref(), is_cut_off && !self.renews());
@@ -602,6 +614,7 @@ impl Writer {
             true => self.flags(),
             false => Row::default(),
         };
+        self.stamping.has_met_no_lag = findings.outlines.is_some() && self.has_met_no_lag();
         (self.renewing.iter_mut()).for_each(|it| it.note_saved(now));
         let deadline = self.renewing.as_ref().and_then(|it| it.to_review());
         let (delta, allocation) = ((&mut self.delta, deadline), &self.allocation);

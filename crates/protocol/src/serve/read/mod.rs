@@ -270,6 +270,12 @@ impl Reading {
         ]
     }
 
+    /// Whether `node` showed all that it has found.
+    pub fn has_all_at(&self, node: NodeId) -> bool {
+        let has_shown = |it: &Answered| it.node == node && it.copy.is_some();
+        self.answered.iter().any(has_shown) && self.found_beyond(node).iter().all(Row::is_empty)
+    }
+
     /// To be called when the read ends.
     pub fn end(&self, peers: &mut Peers) {
         self.end_sharing(peers);
