@@ -360,8 +360,19 @@ impl Review<'_> {
             });
         }
         if is_wrong || !self.ends_first.is_empty() {
-            correction.ended = cart.dropped_with(counts);
+            correction.ended = cart.dropped_with(counts).without(&self.given_since());
         }
+    }
+
+    /// The deadlines whose writers have seen this write's lines, as dead. They came after it, so no emptying before it drops them.
+    fn given_since(&self) -> Row {
+        let copies = self.outlines.into_iter().flat_map(<[&Row; 2]>::from);
+        let has_seen_it =
+            |it: &Lifetime| lines(self.delta).any(|(dots, _)| it.covered.has_seen(dots));
+        let later = copies
+            .flat_map(Lifetime::all_in)
+            .filter(|(_, it)| has_seen_it(it));
+        Row::killing(later.map(|(dots, _)| dots))
     }
 }
 

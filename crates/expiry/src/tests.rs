@@ -224,6 +224,40 @@ fn a_late_attempt_does_not_bring_back_the_line_that_its_retry_added_in_time() {
     assert!(amendment(&cart).is_some(), "with no retry it begins a cart");
 }
 
+/// The pen's home has missed a deadline that passes just then. Another client sees the pen at once, and gives the cart a new one.
+#[test]
+fn an_add_that_is_amended_drops_no_deadline_that_has_seen_it() {
+    let (old, nothing) = (
+        expire(&add_line(&Row::default(), 1, "mug"), 2, 1000),
+        &Row::default(),
+    );
+    let delta = &add_line(nothing, 990, "pen");
+    let renewed = expire(delta, 1010, 5000);
+    let deadline = renewed.only_fields([crate::DEADLINE].into_iter());
+    let correction = Review {
+        has_met_no_lag: false,
+        delta,
+        stamp: Some(stamp_at_home(nothing, nothing, Timestamp(990), false)),
+        renewal: None,
+        given: None,
+        ends_first: nothing,
+        cleared: nothing,
+        empties: false,
+        outlines: Some((&outline(&old.merge(&deadline)), nothing)),
+        clock: Timestamp(1020),
+        began: Timestamp(985),
+        at_entry: Timestamp(1020),
+    }
+    .correction();
+    let stamp = correction
+        .stamp
+        .expect("it was confirmed after the deadline");
+    let amended = delta.clone().stamping(|_, _, _| Some(stamp));
+    let row = Row::merge_all(&mut [old, renewed, amended, correction.ended]);
+    assert_eq!(items(&row, 4000), ["pen"]);
+    assert_eq!(items(&row, 6000), [""; 0], "the cart has lost its deadline");
+}
+
 /// A degraded removal of the hat shakes the deadline, and only the pen shows that the cart has not been empty.
 #[test]
 fn a_renewal_with_no_read_holds_while_a_line_from_just_before_it_is_left() {
