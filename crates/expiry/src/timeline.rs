@@ -436,6 +436,7 @@ impl<'a> Timeline<'a> {
                 .filter(|it| it.state != State::Over)
                 .map(next_end)
                 .min(),
+            last_until: self.spells.iter().map(|it| it.until).max(),
             lapsed: self.last_end(),
             new_birth: self.new_birth(clocks.map_or(Timestamp(0), |it| it.latest)),
             may_lack_the_cart: false,

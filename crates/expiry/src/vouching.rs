@@ -9,7 +9,7 @@ use cartwheel_causal::{Row, Sign, Timestamp};
 
 use super::footing::Footing;
 use super::readings::SKEW;
-use super::records::{DEADLINE, Lifetime, Record, later};
+use super::records::{DEADLINE, FIELDS, IDLE, Lifetime, Record, later};
 use super::stamping::lines;
 use super::{Moment, Renewal};
 
@@ -30,8 +30,17 @@ impl Vouching {
     /// `None` unless the read has `shown` a cart that nothing has happened to, and that would not last for over `lifetime`.
     pub fn of(shown: &Row, moment: &Moment, lifetime: Duration) -> Option<Self> {
         let clocks = (moment.clocks).filter(|it| it.agree)?;
-        (shown.last_field() <= Some(DEADLINE)).then_some(())?;
         let (end, mut old_end) = (later(clocks.latest, lifetime), None);
+        if shown.last_field() > Some(DEADLINE) {
+            // A deadline that does not count is replaced like any other. A busy cart has one whenever a renewal has found it empty.
+            let mut others = FIELDS
+                .into_iter()
+                .filter(|it| *it > DEADLINE && *it != IDLE);
+            let are_only_idle =
+                shown.last_field() == Some(IDLE) && others.all(|it| shown.dots_in(it).is_empty());
+            let until = moment.last_until?.time()?;
+            (are_only_idle && (clocks.latest..=later(end, SKEW)).contains(&until)).then_some(())?;
+        }
         for (_, stored) in shown.assignments(DEADLINE) {
             let until = Lifetime::decode(stored.value)?.until.time();
             let until = until.filter(|it| (clocks.latest..=later(end, SKEW)).contains(it))?;

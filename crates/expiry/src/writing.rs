@@ -29,6 +29,8 @@ pub struct Moment {
     pub(super) since: Option<Timestamp>,
     /// When the next of its deadlines passes, if it has any. For one that never does, it is the last time that there is.
     pub next_end: Option<Timestamp>,
+    /// The latest of all its deadlines, whether or not they count.
+    pub(super) last_until: Option<Deadline>,
     /// The last deadline that has passed.
     pub(super) lapsed: Option<Timestamp>,
     /// The dots of the lines that the read showed, and their births.

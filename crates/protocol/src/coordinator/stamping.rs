@@ -257,6 +257,13 @@ impl Stamping {
         // That clock may run slow.
         let age = (now.real - self.came.real) * 9 / 8;
         let whole = deadline.map(|it| delta.merge(it.0));
+        let outlines = (findings.outlines.as_deref()).map(|it| (&it.before, &it.at_home));
+        // A renewal has not missed its own flag.
+        let own_flag = self
+            .early_flags
+            .as_deref()
+            .filter(|_| self.renews_in_an_outage());
+        let at_home = outlines.zip(own_flag).map(|(it, flag)| it.1.without(flag));
         let review = Review {
             delta: &whole.as_ref().unwrap_or(delta).hiding_moves(),
             stamp: (self.stamped.as_ref()).and_then(|it| (!it.is_final).then_some(it.stamp)),
@@ -266,10 +273,7 @@ impl Stamping {
             cleared: &self.cleared,
             empties: self.empties,
             has_met_no_lag: self.has_met_no_lag,
-            outlines: findings
-                .outlines
-                .as_deref()
-                .map(|it| (&it.before, &it.at_home)),
+            outlines: outlines.map(|it| (it.0, at_home.as_ref().unwrap_or(it.1))),
             clock: findings.clock,
             began: Timestamp(findings.clock.0.saturating_sub(age.as_millis() as u64)),
             at_entry: now.time,
