@@ -59,7 +59,7 @@ pub fn doubts(copy: &Row, delta: &Row, home: Belief, clock: impl FnOnce() -> Tim
     if !elsewhere && !is_involved(copy) && !is_involved(delta) {
         return false;
     }
-    if Lifetime::all_in(delta).any(|(_, it)| it.drops_to_list(copy).is_some()) {
+    if Lifetime::all_in(delta).any(|(_, it)| it.drops_to_list(delta, copy).is_some()) {
         return true;
     }
     let ends_a_merge = delta.has_moves();

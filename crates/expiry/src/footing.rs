@@ -40,7 +40,7 @@ impl Given {
     /// leaves a dead run for good, and a busy cart's renewals often race with a clear.
     pub(super) fn addendum(self, delta: &Row, copies: &Row) -> Option<Addendum> {
         let (_, own) = Lifetime::all_in(delta).find(|it| it.0 == self.dots)?;
-        let drops = (own.drops_to_list(copies))
+        let drops = (own.drops_to_list(delta, copies))
             .filter(|_| self.read_was_degraded || own.has_missed(Sign::Flag, copies))?;
         let deadline = self.dots.first();
         Some(Addendum { deadline, drops })
@@ -74,9 +74,9 @@ impl Lifetime {
         matches!(self.footing, Footing::FirstInAnOutage)
     }
 
-    /// The drops in the `copies` that it is being saved on, if it has yet to list any of them.
-    pub fn drops_to_list(&self, copies: &Row) -> Option<Row> {
-        let coming = self.coming_drops(copies);
+    /// The drops in the `copies` that its `delta` is being saved on, if it has yet to list any of them.
+    pub fn drops_to_list(&self, delta: &Row, copies: &Row) -> Option<Row> {
+        let coming = self.coming_drops(delta, copies);
         let is_behind = self.has_missed(Sign::Drop, copies) || !coming.is_empty();
         let drops =
             (is_behind && !self.is_blank()).then(|| Sign::Drop.all_in(copies).merge(&coming))?;
@@ -85,8 +85,9 @@ impl Lifetime {
     }
 
     /// Those on the deadlines whose lines have all ended, and whose flags it has missed. The removal's second round may yet drop them.
-    fn coming_drops(&self, copies: &Row) -> Row {
-        if !self.has_missed(Sign::Flag, copies) {
+    /// They are worth an addendum only if its `delta` makes a line, since a shop's lone renewals meet them in a healthy cluster.
+    fn coming_drops(&self, delta: &Row, copies: &Row) -> Row {
+        if !self.has_missed(Sign::Flag, copies) || lines(delta).next().is_none() {
             return Row::default();
         }
         let (ended, flags) = (copies.ended(), Sign::Flag.all_in(copies));

@@ -23,7 +23,7 @@ pub struct Vouching {
     youngest: Row,
     /// The flags that each copy of the read had.
     flags: Row,
-    pub is_degraded: bool,
+    is_degraded: bool,
 }
 
 impl Vouching {

@@ -208,12 +208,7 @@ impl Stamping {
         }
     }
 
-    /// Whether a degraded read has vouched for its renewal. That is shaken from the start, and replaces the others that it knows of.
-    pub fn renews_in_an_outage(&self) -> bool {
-        self.vouching.as_ref().is_some_and(|it| it.is_degraded) && self.renewal().is_some()
-    }
-
-    /// Call each time that its delta is sent. Any other write that knows of a deadline is to be reviewed before its own flags shake that.
+    /// Call each time that its delta is sent. A write that knows of a deadline is to be reviewed before its own flags shake that.
     pub fn flag_early(
         &mut self,
         is_cut_off: bool,
@@ -222,11 +217,10 @@ impl Stamping {
         allocation: &Allocation,
     ) {
         self.early_flags = None;
-        let knows_of_none = || {
-            context.is_some_and(|it| !it.last_field().is_some_and(is_expiry_field))
-                && !expiry::is_involved(delta)
-        };
-        if is_cut_off && (self.renews_in_an_outage() || knows_of_none()) {
+        if is_cut_off
+            && context.is_some_and(|it| !it.last_field().is_some_and(is_expiry_field))
+            && !expiry::is_involved(delta)
+        {
             let flags = self.flags(delta, context, allocation);
             self.early_flags = (!flags.is_empty()).then(|| flags.into());
         }
@@ -257,13 +251,6 @@ impl Stamping {
         // That clock may run slow.
         let age = (now.real - self.came.real) * 9 / 8;
         let whole = deadline.map(|it| delta.merge(it.0));
-        let outlines = (findings.outlines.as_deref()).map(|it| (&it.before, &it.at_home));
-        // A renewal has not missed its own flag.
-        let own_flag = self
-            .early_flags
-            .as_deref()
-            .filter(|_| self.renews_in_an_outage());
-        let at_home = outlines.zip(own_flag).map(|(it, flag)| it.1.without(flag));
         let review = Review {
             delta: &whole.as_ref().unwrap_or(delta).hiding_moves(),
             stamp: (self.stamped.as_ref()).and_then(|it| (!it.is_final).then_some(it.stamp)),
@@ -273,7 +260,10 @@ impl Stamping {
             cleared: &self.cleared,
             empties: self.empties,
             has_met_no_lag: self.has_met_no_lag,
-            outlines: outlines.map(|it| (it.0, at_home.as_ref().unwrap_or(it.1))),
+            outlines: findings
+                .outlines
+                .as_deref()
+                .map(|it| (&it.before, &it.at_home)),
             clock: findings.clock,
             began: Timestamp(findings.clock.0.saturating_sub(age.as_millis() as u64)),
             at_entry: now.time,

@@ -159,7 +159,7 @@ impl Writing {
                 recount::tell_of_read(local, &basis.0.reading);
             }
             let (save, bytes) = self.save.get_or_insert_with(|| {
-                if riders.iter().any(Writer::may_flag_early) {
+                if riders.iter().any(Writer::has_context) {
                     let is_cut_off = writers::is_cut_off(local, route);
                     riders.iter_mut().for_each(|it| it.flag_early(is_cut_off));
                 }

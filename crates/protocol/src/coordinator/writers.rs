@@ -590,10 +590,6 @@ impl Writer {
         Some(context)
     }
 
-    pub fn may_flag_early(&self) -> bool {
-        self.has_context() || self.stamping.renews_in_an_outage()
-    }
-
     /// Whether it is an edit that has kept its turn at a home which had all that its read found.
     fn has_met_no_lag(&self) -> bool {
         let Some(((_, basis), home)) = self.turn.as_ref().zip(self.saved_by) else {
