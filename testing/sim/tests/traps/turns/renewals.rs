@@ -61,6 +61,21 @@ fn renewals_on_a_side_that_is_cut_off_wait_in_no_line_and_hold_after_the_heal() 
     assert!(matches!(deadline, Some(Deadline::At(_))), "{deadline:?}");
 }
 
+#[test]
+fn nor_do_they_once_a_renewal_has_found_the_cart_empty() {
+    let mut shop = Shop::cut_off();
+    shop.turn_to("busy");
+    for order in [Expire(60_000), Set(1, 1)] {
+        shop.send(0, &[order]);
+        shop.wait();
+    }
+    shop.renews = true;
+    let overtaken = shop.cluster.counters().get("edits_overtaken");
+    (0..30).for_each(|call| shop.send(call % 3, &[Add(0)]));
+    shop.assert_one_redis();
+    assert_eq!(shop.cluster.counters().get("edits_overtaken"), overtaken);
+}
+
 fn race_with_renewals(mut shop: Shop, least_renewals: u64) {
     for seed in 0..400 {
         shop.renew_an_idle_cart(&format!("k{seed}"));
