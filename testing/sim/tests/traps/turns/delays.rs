@@ -17,29 +17,25 @@ fn a_long_line_of_edits_keeps_no_add_from_leaving_its_entry() {
     assert!(ahead < 30, "{ahead} edits went first");
 }
 
-/// The cart has a deadline, so a removal saves a step. That lacks the pen, which another data center adds.
+/// The cart has a deadline, so a removal saves a step. That lacks a line which another data center adds.
 #[test]
 fn a_removal_takes_a_second_round_only_if_its_home_lacks_an_earlier_write() {
     for is_earlier in [false, true] {
         let mut shop = Shop::new();
         shop.run_for(seconds(2));
-        shop.send(0, &[Set(0, 1), Set(1, 1), Expire(60_000)]);
+        shop.send(0, &[Set(1, 1), Set(2, 1), Expire(60_000)]);
         shop.run_for(seconds(1));
         let (home, key) = (shop.entries[0], shop.key.clone());
         let other = (shop.cluster.owners(&key).into_iter()).find(|it| shop.cluster.dc(*it) == 1);
         crate::amendments::lag(&mut shop.cluster, home);
-        let add_pen = |shop: &mut Shop| {
-            shop.cluster
-                .begin(other.unwrap(), &key, cartwheel_sim::add("pen", 1))
-        };
         if is_earlier {
-            add_pen(&mut shop);
+            shop.click(other.unwrap());
             shop.run_for(millis(100));
         }
-        shop.send(0, &[Remove(0)]);
+        shop.send(0, &[Remove(1)]);
         if !is_earlier {
             shop.run_for(millis(10));
-            add_pen(&mut shop);
+            shop.click(other.unwrap());
         }
         shop.wait();
         assert_eq!(
