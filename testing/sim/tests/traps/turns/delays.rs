@@ -28,14 +28,20 @@ fn a_removal_takes_a_second_round_only_if_its_home_lacks_an_earlier_write() {
         let (home, key) = (shop.entries[0], shop.key.clone());
         let other = (shop.cluster.owners(&key).into_iter()).find(|it| shop.cluster.dc(*it) == 1);
         crate::amendments::lag(&mut shop.cluster, home);
+        let add_elsewhere = |shop: &mut Shop| {
+            let add = Job::of(Command::of(Add(0).step())).as_adds().unwrap().0;
+            let add = Request::Write(Write::of(key.clone(), Edit::Cart(add)).into());
+            shop.clicks
+                .insert(shop.cluster.begin_unrecorded(other.unwrap(), add));
+        };
         if is_earlier {
-            shop.click(other.unwrap());
+            add_elsewhere(&mut shop);
             shop.run_for(millis(100));
         }
-        shop.send(0, &[Remove(1)]);
+        shop.send(1, &[Remove(1)]);
         if !is_earlier {
             shop.run_for(millis(10));
-            shop.click(other.unwrap());
+            add_elsewhere(&mut shop);
         }
         shop.wait();
         assert_eq!(
