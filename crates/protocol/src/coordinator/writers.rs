@@ -568,7 +568,7 @@ impl Writer {
         contexts.flat_map(|it| idempotency::from_context(&it.records))
     }
 
-    fn take_updated_context(&mut self, is_degraded: bool) -> Option<Context> {
+    fn take_updated_context(&mut self, is_degraded: bool, has_usual_w: bool) -> Option<Context> {
         self.context.as_ref()?;
         let receipts = Vec::from_iter(self.receipts());
         let mut context = self.context.take()?;
@@ -581,7 +581,8 @@ impl Writer {
         }
         if !receipts.is_empty() {
             let seen = context.dots().merge(&self.delta.ended());
-            let even_ended = is_degraded || self.plan.is_for_an_object;
+            // The next edit may be the first to take these ends to the owners that have a retry.
+            let even_ended = is_degraded || self.plan.is_for_an_object || !has_usual_w;
             context.records = idempotency::for_context(receipts.iter(), &seen, even_ended);
         }
         if is_degraded || self.may_outrun_its_cause {
@@ -672,7 +673,8 @@ impl Writer {
         laggards: Laggards,
     ) -> Box<Saved> {
         let degraded = degraded || self.was_degraded;
-        let (context, renewing) = (self.take_updated_context(degraded), self.renewing.as_ref());
+        let context = self.take_updated_context(degraded, has_usual_w);
+        let renewing = self.renewing.as_ref();
         let delta = match renewing {
             Some(it) => self.delta.merge(&it.delta),
             None => std::mem::take(&mut self.delta),

@@ -94,6 +94,30 @@ fn an_edit_from_beyond_a_cut_ends_the_retry_of_an_add_that_was_removed_there() {
     }
 }
 
+#[test]
+fn so_does_one_that_follows_a_removal_on_one_node() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let [a, _, c] = cluster.owners(&key).try_into().unwrap();
+    let [one, other] = neighbours(&cluster, c);
+    let on_one_node = |write| Write { w: 1, ..write };
+    cluster.isolate(&[c, one, other]);
+    cluster.save(c, &key, on_one_node(add_once("mug")));
+    let seen = cluster.read_with(
+        c,
+        &key,
+        cartwheel_checker::Read {
+            r: 1,
+            ..Default::default()
+        },
+    );
+    let seen = cluster.save(c, &key, on_one_node(remove(seen, "mug")));
+    assert_eq!(cluster.says(seen), "saved");
+    cluster.save(a, &key, add_once("mug"));
+    cluster.save(a, &key, set(seen, "mug", 5));
+    assert_eq!(cluster.shows(a, &key), "5 mug");
+    cluster.finish();
+}
+
 /// Two disks have the first attempt, and both are beyond the cut from its replacement.
 #[test]
 fn a_degraded_context_has_the_receipts_that_two_owners_showed() {
