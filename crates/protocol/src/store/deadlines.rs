@@ -47,16 +47,23 @@ impl DeadlineIndex {
 }
 
 impl Store {
-    /// Moves a row's entries as a merge changes the row.
-    pub(super) fn index_merge(&mut self, key: &Key, old: &Row, new: &Row) {
-        let (old_dues, dues) = (falls_due(old), falls_due(new));
+    /// Moves a row's entries as a merge changes the row. The old row is needed only if either shows an expiry.
+    pub(super) fn index_merge(
+        &mut self,
+        key: &Key,
+        (old_dues, old): (&[Timestamp], Option<&Row>),
+        new: &Row,
+    ) {
+        let dues = falls_due(new);
         for old_due in old_dues.iter().filter(|due| !dues.contains(due)) {
             self.drop_entry(key, *old_due);
         }
         for due in dues.iter().filter(|due| !old_dues.contains(due)) {
             self.put_entry(key, *due);
         }
-        if shown_expiries(new).is_some_and(|expiries| !old.covers(&expiries)) {
+        if let Some(old) = old
+            && shown_expiries(new).is_some_and(|expiries| !old.covers(&expiries))
+        {
             self.deadlines
                 .unsynced_expiries
                 .insert(key.id_in(&self.layout), self.staging.filling_batch());

@@ -12,6 +12,7 @@ mod model;
 pub(super) mod stories;
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,7 +23,7 @@ use cartwheel_ring::{Key, Space};
 use serde::{Deserialize, Serialize};
 
 pub use self::fate::{End, Fate};
-use super::{Store, StoreUnavailable, layout};
+use super::{RowId, Store, StoreUnavailable, layout};
 use crate::Level;
 
 const CHANGES_PER_ENTRY: usize = 64;
@@ -191,9 +192,17 @@ impl FeedEntry {
 }
 
 impl Store {
-    pub(super) fn list_change(&mut self, key: &Key, old: &Row, new: &Row) {
+    /// Call before the new row is put. The old one is seldom needed, and is then decoded from its slot unless it is given.
+    pub(super) fn list_change(
+        &mut self,
+        (key, id): (&Key, RowId),
+        old: Option<&Arc<Row>>,
+        new: &Row,
+    ) {
+        let stored = || self.keys.peek(id).map_or(&[][..], |it| it.bytes());
+        let decoded = || Row::decode(stored()).unwrap_or_default().into();
         if key.space() == Space::Cart
-            && let Some(fate) = Fate::of(old, new)
+            && let Some(fate) = Fate::of(|| old.cloned().unwrap_or_else(decoded), new)
         {
             self.feed.note(key, fate);
         }

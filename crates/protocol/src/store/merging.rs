@@ -5,10 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cartwheel_causal::{Absorbed, Dot, Row};
 use cartwheel_expiry::Epitaph;
+use cartwheel_expiry::records::DESTROYED;
 use cartwheel_ring::{Key, Space};
 
 use super::{Digest, Parcel, SetAside, Store, StoreUnavailable, layout, values_among};
-use crate::expiry::is_involved;
+use crate::expiry::{falls_due, is_involved};
 
 type Values = Vec<(Dot, Bytes)>;
 
@@ -60,6 +61,8 @@ impl Store {
         let is_indexed = [&*old, incoming]
             .iter()
             .any(|it| is_involved(it) || it.has_claims());
+        let old_dues = is_indexed.then(|| falls_due(&old));
+        let may_have_expired = old.last_field().max(incoming.last_field()) >= Some(DESTROYED);
         // Only its name tells that a row is an object's.
         let (is_object, is_listed) = (key.space() == Space::Object, self.feed.wants(is_vacant));
         let mut unslotted;
@@ -70,7 +73,7 @@ impl Store {
                 &mut unslotted
             }
         };
-        let old = (is_object || is_indexed || is_listed).then_some(old);
+        let old = (is_object || may_have_expired).then_some(old);
         let row = Arc::make_mut(shared);
         let (
             Absorbed {
@@ -117,8 +120,11 @@ impl Store {
                 set_aside,
             });
         }
-        if let Some(old) = old.as_ref().filter(|_| is_indexed) {
-            self.index_merge(key, old, &row);
+        if let Some(old_dues) = old_dues {
+            self.index_merge(key, (&old_dues, old.as_deref()), &row);
+        }
+        if is_listed {
+            self.list_change((key, id), old.as_ref(), &row);
         }
         if let Some(old) = old.as_ref().filter(|_| is_object) {
             self.replace_values(key, parcel.values.iter().chain(&moved), old, &row);
@@ -126,9 +132,6 @@ impl Store {
         let digest = self.put_row((key, id), before, row.clone(), !is_vacant);
         self.changes.note(id, digest, self.staging.filling_batch());
         self.causes.note_change(id);
-        if let Some(old) = old.filter(|_| is_listed) {
-            self.list_change(key, &old, &row);
-        }
         Ok(Merged {
             row,
             changed: true,

@@ -38,10 +38,11 @@ pub enum End {
 }
 
 impl Fate {
-    pub(super) fn of(old: &Row, new: &Row) -> Option<Self> {
+    pub(super) fn of(old: impl FnOnce() -> Arc<Row>, new: &Row) -> Option<Self> {
         if shows_a_line(new) {
             return Some(Self::Written);
         }
+        let old = &*old();
         let (before, epitaph) = (Epitaph::of(old), Epitaph::of(new));
         let epitaph = epitaph.max(Epitaph::owed_by(old).unwrap_or_default());
         let (has_news, showed) = (!news(new, old).is_empty(), shows_a_line(old));
