@@ -229,6 +229,7 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [What an operation costs](cost-of-an-operation.md) (current, but for the turn): a longer turn and huge pages gave most of the gain, and new data structures gave little.
 - [What the fixes of level 12 cost](cost-of-level-12.md): about 4% more CPU, which at the target's rate is seconds of queue.
 - [A test puts ceilings on what a request costs](ceilings-on-costs.md): a test counts what each kind of request takes.
+- [A write waits less for memory](cheaper-writes.md): fetching memory ahead took a ninth off a write, where the aim was half.
 - [A busy entry's writes leave together](departures.md): a tenth less CPU for a node, for 2 to 8 ms of gathering. Why the loopback and convoys stay.
 - [Flushes and compactions run in idle time](flushes-in-idle-time.md): a flush took a fifth of a busy node's core for over a second.
 - [Packets leave in the middle of a turn, and the disk is synced half as often](halves-of-a-turn.md): packets leave twice in a turn, syncs come half as often, and fat LTO gained nothing that we could show.
