@@ -99,3 +99,9 @@ With one connection from a thread, a hot cart's owner was 10 s behind in a cut a
 ## A rehearsal of the long run
 
 **The question, written first.** Do joins, leaves and a hot cart in an outage of minutes break anything under load, on real links? They have never been run together above 60,000 requests a second, and the long run can be paid for only once. Fifty-four nodes on nine machines are enough to show it.
+
+They did. On `00a26a8d`, six nodes to a machine took 5,800 requests a second each, and the hot cart 5,000 writes and 5,000 reads through all of them. The west was cut off for six minutes, and a node joined or left each minute.
+Nothing was wrong, and all 3.6 million carts were right at the end. **But the cluster did not recover after the heal.** A typical read took 30 to 60 s until the load ended four minutes later, a sixth of the requests were never answered, and 96 of the recorder's writes had no answer in 5 s. No leave had ended by then.
+
+The hot cart was the cause that the profiles show. Its context stayed under 3 KB for four minutes, and was 8 KB at the heal and 14 KB at the end. Its row had 44 KB and 169 issuers, from 59 nodes.
+A node asked 1,500 holders a second, and nodes that did not own the cart spent 24% of their time decoding rows. Repair was at its floor, so the holders stayed. Joiners also made some machines run eight nodes, whose loops were queued for up to 40% of the time. We did not run the parts alone.
