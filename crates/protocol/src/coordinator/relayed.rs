@@ -16,9 +16,10 @@ use super::{Desk, Unwanted};
 use crate::local::Local;
 use crate::message::Id;
 use crate::serve::{self, Item, Life, Order, Proxy, Request, Standing, Tag};
+use crate::store::Digest;
 use crate::time::millis;
 use crate::timing::read::DEGRADE_AFTER;
-use crate::timing::serve::{ALARM_AFTER, HEAT_MEMORY, HUNG_PATIENCE};
+use crate::timing::serve::{ALARM_AFTER, HEAT_MEMORY, HUNG_PATIENCE, LATE_WORK};
 use crate::timing::write::ANSWER_WITHIN;
 use crate::{Evidence, Map, Read, Ticket, Time};
 
@@ -31,12 +32,19 @@ const LONGEST_HOLD: Duration = millis(1000);
 
 #[derive(Default)]
 pub(super) struct RelayedReads {
-    /// By their nameless forms, each with the time until which it counts as such.
-    crowded: Map<Key, Time>,
+    /// By their nameless forms.
+    crowded: Map<Key, Crowded>,
     lines: Map<Order, Line>,
     /// Of the trips under way.
     orders: Map<Id, Order>,
     readers: usize,
+}
+
+#[derive(Default)]
+struct Crowded {
+    until: Time,
+    /// With the member list that they were chosen from.
+    relays: Option<(Digest, Option<[NodeId; 2]>)>,
 }
 
 #[derive(Default)]
@@ -57,9 +65,9 @@ struct Trip {
 
 impl RelayedReads {
     pub fn note_crowded(&mut self, now: Time, key: Key) {
-        self.crowded.retain(|_, until| now < *until);
+        self.crowded.retain(|_, it| now < it.until);
         if self.crowded.len() < MAX_KEYS || self.crowded.contains_key(&key) {
-            self.crowded.insert(key, now + HEAT_MEMORY);
+            self.crowded.entry(key).or_default().until = now + HEAT_MEMORY;
         }
     }
 
@@ -67,7 +75,7 @@ impl RelayedReads {
         if self.crowded.is_empty() {
             return false;
         }
-        self.crowded.retain(|_, until| local.now < *until);
+        self.crowded.retain(|_, it| local.now < it.until);
         let wants_more = read.or_any_copy
             || read.is_hurried
             || read.shares_receipts
@@ -132,7 +140,7 @@ impl RelayedReads {
         );
         let is_lost = |it: &mut Trip| {
             local.peers.life(it.relay) != it.life
-                || local.peers.link(it.relay) != Standing::Prompt
+                || local.peers.has_been_late_for(it.relay, LATE_WORK)
                 || now - it.since >= HUNG_PATIENCE
         };
         let (mut leaving, mut since) = (Party::new(), now);
@@ -155,7 +163,7 @@ impl RelayedReads {
         }
         if !leaving.is_empty() {
             match (now - since < HUNG_PATIENCE)
-                .then(|| send(local, order))
+                .then(|| send(local, &mut self.crowded, order))
                 .flatten()
             {
                 Some((relay, id)) => {
@@ -181,12 +189,15 @@ impl RelayedReads {
 }
 
 /// `None` if this node must read by itself.
-fn send(local: &mut Local, order: &Order) -> Option<(NodeId, Id)> {
-    let partition = local.partition_of(&order.key);
-    let relays = local.turn().relays(partition)?;
+fn send(local: &mut Local, crowded: &mut Map<Key, Crowded>, order: &Order) -> Option<(NodeId, Id)> {
+    let (partition, members) = (local.partition_of(&order.key), local.view.digest());
+    let chosen = &mut crowded.get_mut(&local.store.nameless(&order.key))?.relays;
+    chosen.take_if(|(it, _)| *it != members);
+    let relays = (chosen.get_or_insert_with(|| (members, local.turn().relays(partition)))).1?;
     let peers = &local.peers;
-    let is_prompt = |it: &NodeId| peers.link(*it) == Standing::Prompt && !peers.lacks_disk(*it);
-    let relay = relays.into_iter().find(is_prompt)?;
+    let is_hopeful =
+        |it: &NodeId| !peers.is_absent(*it) && !peers.has_been_late_for(*it, LATE_WORK);
+    let relay = (relays.into_iter().filter(is_hopeful)).min_by_key(|it| peers.link(*it))?;
     local.peers.follow_partition(partition);
     let (peers, holders) = (&local.peers, local.peers.holders.of(partition));
     if !peers.knows_holders(partition) || holders.iter().any(|it| peers.lacks_disk(it.node)) {

@@ -1,5 +1,6 @@
 //! What an entry says to the **relay** that reads a [crowded](super::crowds) cart for it, and which nodes those are.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -130,16 +131,23 @@ impl Relayed {
 }
 
 impl Turn<'_> {
-    /// This node's relay for a partition, and its spare. They follow the owner's stand-ins, which are also its witnesses.
-    /// An owner has none, and nor has any node of a data center that is too small for a crowd.
+    /// This node's relay for a partition, and its spare. They follow the owner's stand-ins, which are also its witnesses, and share as
+    /// few machines as they can with it and each other. An owner has none, and nor has any node of a data center that is too small for a crowd.
     pub fn relays(&self, partition: Partition) -> Option<[NodeId; 2]> {
-        let route = Route::of(self, partition);
-        let near = (route.others().skip(STAND_INS)).take(MOST_RELAYS * ENTRIES_PER_RELAY);
-        let near = Vec::from_iter(near.take_while(|it| self.view.dc_of(*it) == self.dc));
-        let count = near.len() / ENTRIES_PER_RELAY;
+        let (route, members) = (Route::of(self, partition), self.view.members());
+        let near = route.others().skip(STAND_INS);
+        let mut near = Vec::from_iter(near.take_while(|it| self.view.dc_of(*it) == self.dc));
+        let count = (near.len() / ENTRIES_PER_RELAY).min(MOST_RELAYS);
         if count == 0 || route.owners.contains(&self.me) {
             return None;
         }
+        let mut used = BTreeMap::new();
+        let mut take_place = |node: &NodeId| {
+            let machine = members.get(*node).map(|it| &it.machine);
+            *used.entry(machine).and_modify(|it| *it += 1).or_insert(0)
+        };
+        route.owners.iter().for_each(|it| _ = take_place(it));
+        near.sort_by_cached_key(take_place);
         let own_place = near[..count].iter().position(|it| *it == self.me);
         let place = own_place.unwrap_or((self.me.0 % count as u64) as usize);
         Some([near[place], near[count + place]])
