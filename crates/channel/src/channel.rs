@@ -380,7 +380,16 @@ impl Channel {
             return Ok(None);
         }
         let way = packet.way;
-        let received = self.change(from, |peer, serial| peer.receive(now, packet, serial))?;
+        let (is_link_full, mut has_overtaken) = (self.ration.prefers_streams(now), false);
+        let received = self.change(from, |peer, serial| {
+            let received = peer.receive(now, packet, serial)?;
+            has_overtaken = (received.round_trip)
+                .is_some_and(|took| peer.paths.follow_queue(way, took, is_link_full));
+            Ok(received)
+        })?;
+        if has_overtaken {
+            self.ration.note_overtaking(now);
+        }
         self.counters.sessions_begun += u64::from(received.has_begun);
         let events = [
             received.has_ended.then_some((from, Event::Ended)),

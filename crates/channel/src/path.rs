@@ -65,6 +65,8 @@ pub(crate) struct Paths {
     /// When the peer last fell silent, and when it last ceased to be.
     pub fell_silent: Time,
     returned: Time,
+    /// Its answers are slow, and this node's datagrams are being lost in a queue.
+    is_crowded_out: bool,
 }
 
 impl Paths {
@@ -170,9 +172,29 @@ impl Paths {
         self.measured_round_trip().unwrap_or(FIRST_ROUND_TRIP)
     }
 
-    /// How the quick track's small frames go: by stream only while that works and datagrams do not.
+    /// How the quick track's small frames go: by stream only while that works and datagrams do not. A full link lets some
+    /// datagrams through, and each frame that followed one would cost several slow round trips. So there the stream comes first.
     pub fn quick_way(&self) -> Way {
-        self.either(Way::Datagram, Way::Stream)
+        if !self.is_crowded_out {
+            return self.either(Way::Datagram, Way::Stream);
+        }
+        let [datagram, stream] = [Way::Datagram, Way::Stream].map(|it| &self.paths[it as usize]);
+        match stream.waiting_since {
+            Some(since) if datagram.echoed >= since + stream.lag + KNOCK => Way::Datagram,
+            _ => Way::Stream,
+        }
+    }
+
+    /// An answer has come by this way. Says whether it shows a full link: it was slow, and has overtaken a datagram's.
+    pub fn follow_queue(&mut self, way: Way, took: Duration, is_link_full: bool) -> bool {
+        let is_slow = took > KNOCK;
+        let shows_it = is_slow && way == Way::Stream && self.either(Way::Datagram, way) == way;
+        match way {
+            Way::Stream => self.is_crowded_out = is_slow && is_link_full,
+            Way::Datagram => self.is_crowded_out &= is_slow,
+            _ => {}
+        }
+        shows_it
     }
 
     /// The `spare` way only while that works and the `usual` one does not.

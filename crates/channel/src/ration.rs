@@ -11,8 +11,8 @@ use cartwheel_wire::Time;
 use crate::channel::HANDFUL;
 use crate::strain::Strain;
 use crate::timing::{
-    CONGESTION_MEMORY, PROBE, PROBE_BEYOND_A_CUT, PROBE_COST, PROBE_IN_A_CROWD, PROBE_IN_SILENCE,
-    PROBE_SPACING, PROBE_UNDER_STRAIN, REST,
+    CONGESTION_MEMORY, CROWDING_MEMORY, PROBE, PROBE_BEYOND_A_CUT, PROBE_COST, PROBE_IN_A_CROWD,
+    PROBE_IN_SILENCE, PROBE_SPACING, PROBE_UNDER_STRAIN, REST,
 };
 
 /// So many probes at once make no debt.
@@ -29,6 +29,8 @@ pub(crate) struct Ration {
     loss: u64,
     /// When that last overflowed.
     congested: Option<Time>,
+    /// When a slow stream last overtook datagrams.
+    overtaken: Option<Time>,
     peers: usize,
     silent_peers: usize,
     deaf_peers: usize,
@@ -78,6 +80,15 @@ impl Ration {
     pub fn is_congested(&self, now: Time) -> bool {
         self.congested
             .is_some_and(|at| now - at < CONGESTION_MEMORY)
+    }
+
+    pub fn note_overtaking(&mut self, now: Time) {
+        self.overtaken = Some(now);
+    }
+
+    /// Only a handful of peers have their streams ready. More would all be dialled, by a node that may be only overloaded.
+    pub fn prefers_streams(&self, now: Time) -> bool {
+        self.peers <= HANDFUL && self.overtaken.is_some_and(|at| now - at < CROWDING_MEMORY)
     }
 
     pub fn note_symptom(&mut self, peer: NodeId, now: Time) {

@@ -19,6 +19,8 @@ pub const REPEAT: Duration = JITTER;
 pub const CONGESTION_MEMORY: Duration = millis(2000);
 /// On a quiet link, where a loss stalls no other frame, repeats end this long after the last one.
 pub const LOSS_MEMORY: Duration = millis(10_000);
+/// Frames keep to slow streams for this long after one has overtaken datagrams.
+pub const CROWDING_MEMORY: Duration = millis(30_000);
 /// A link that was found full gets neither repeats nor bursts for this long.
 pub const REST: Duration = millis(10_000);
 

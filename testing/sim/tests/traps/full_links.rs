@@ -1,10 +1,13 @@
 //! A cluster's own upkeep does not keep a thin link full.
 
-use cartwheel_checker::Write;
+use std::time::Duration;
+
+use cartwheel_checker::{Request, Write};
 use cartwheel_sim::{
     Bottleneck, Cluster, Host, Shape, SlowLink, add, cart, expire, millis, object, put, seconds,
 };
 
+use crate::holders::plainly;
 use crate::known_issues::{A, B, C, cluster_of, read_strictly, shape};
 
 /// Thirty nodes, of which ten are behind the link. Some writes have begun as it turned thin, and two nodes have restarted.
@@ -238,4 +241,56 @@ mod known_issues {
     fn two_nodes_that_are_cut_off_just_as_a_full_link_clears_save_writes() {
         write_in_pairs_once_the_link_has_been_clear_for(seconds(0));
     }
+}
+
+/// Eight nodes send to the other seven through 24 kB/s, which their upkeep fills. Gives the time of the slowest write.
+fn writes_across_a_thin_link(seed: u64) -> Duration {
+    let shape = Shape {
+        partitions: 8,
+        audit: false,
+        round_trips: [millis(40), millis(60), millis(80)],
+        ..shape(5)
+    };
+    let mut cluster = Cluster::settled(shape, seed);
+    let (near, far): (Vec<_>, Vec<_>) = cluster.hosts().partition(|it| it % 2 == 0);
+    let link = SlowLink {
+        bottleneck: Some(Bottleneck {
+            bytes_per_second: 24_000,
+            queue: millis(1500),
+        }),
+        ..SlowLink::default()
+    };
+    cluster.slow_link(&near, &far, link);
+    let mut writes = Vec::new();
+    for number in 0..150 {
+        let (host, key) = (number % 15, cart(&(number % 2).to_string()));
+        let write = Write {
+            w: 3,
+            ..add("mug", 1)
+        };
+        writes.push(cluster.begin(host, &key, write));
+        cluster.submit(host, &key, Request::Read(plainly(2)));
+        cluster.run_for(millis(30));
+    }
+    let have_ended = |cluster: &Cluster| writes.iter().all(|it| cluster.outcome(*it).is_some());
+    cluster.run_until(seconds(120), have_ended);
+    assert!(
+        writes
+            .iter()
+            .all(|it| cluster.says(*it).starts_with("saved"))
+    );
+    let took = |id| cluster.operation(id).end - cluster.operation(id).start;
+    Duration::from_nanos(writes.into_iter().map(took).max().unwrap())
+}
+
+/// They took 16 to 56 s while frames went by datagram whenever one had got through.
+#[test]
+fn writes_across_a_thin_link_that_stays_full_end_within_thirty_five_seconds() {
+    let times = Vec::from_iter(
+        Vec::from_iter((0..12).map(|it| std::thread::spawn(move || writes_across_a_thin_link(it))))
+            .into_iter()
+            .map(|it| seconds(it.join().unwrap().as_secs())),
+    );
+    println!("{times:?}");
+    assert!(times.iter().all(|it| *it <= seconds(35)), "{times:?}");
 }
