@@ -24,9 +24,6 @@ const THIN_LINK_SEED: u64 = 1859;
 /// `scripts/late-seeds` lists no seed with a write that takes longer. The slowest links of a search have round trips of 8 s.
 const LATEST_LISTED: Duration = Duration::from_secs(35);
 
-/// An open bug, which has a test of its own below.
-const VERY_LATE_SEED: u64 = 742;
-
 /// Each listed seed, with the time that its writes may take.
 fn listed_bounds(seeds: &Range<u64>) -> BTreeMap<u64, Duration> {
     let parse = |line: &str| {
@@ -70,11 +67,7 @@ fn check(seeds: Range<u64>) -> Report {
         }
     }
     let mut surprises = Vec::new();
-    for failure in report
-        .failures
-        .iter()
-        .filter(|it| it.seed != VERY_LATE_SEED)
-    {
+    for failure in &report.failures {
         match failure.only_late.zip(listed.remove(&failure.seed)) {
             Some((took, bound)) if took <= bound.min(LATEST_LISTED) => {}
             Some((_, bound)) => surprises.push(format!("{failure}\nIts bound is {bound:?}.")),
@@ -276,23 +269,4 @@ fn a_seed_always_gives_the_same_run() {
     );
     assert_eq!(first, second);
     assert_ne!(first[0], first[1]);
-}
-
-/// Open bugs of `docs/known-issues.md`. The tests ask for the right answer, and are expected to fail.
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic = "a write took too long"]
-    fn writes_behind_a_thin_link_that_stays_full_end_within_thirty_five() {
-        let report = search(VERY_LATE_SEED..VERY_LATE_SEED + 1, 1, |_| false);
-        for failure in &report.failures {
-            let took = failure.only_late.expect("no other promise is broken");
-            assert!(
-                took <= Duration::from_secs(51),
-                "it has got worse: {took:?}"
-            );
-            assert!(took <= LATEST_LISTED, "a write took too long: {took:?}");
-        }
-    }
 }

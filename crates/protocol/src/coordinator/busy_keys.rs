@@ -34,6 +34,13 @@ impl BusyKeys {
         }
     }
 
+    /// No offer says so while its writes are stalled.
+    pub fn keep_hot(&mut self, key: &Key, now: Time) {
+        if let Some(until) = self.0.get_mut(key) {
+            *until = now + HEAT_MEMORY;
+        }
+    }
+
     pub fn is_hot(&self, key: &Key, now: Time) -> bool {
         self.0.get(key).is_some_and(|until| now < *until)
     }

@@ -180,6 +180,9 @@ impl Writing {
         }
 
         let age = local.now - *since;
+        if self.errand.is_for_hot_key && age >= PATIENCE && local.peers.is_large() {
+            desk.busy_keys.keep_hot(&route.key, local.now);
+        }
         if self.errand.awaits_limping_owners(&local.turn()) {
             desk.write_convoys.hold_behind(local.now, route);
         }

@@ -519,10 +519,10 @@ impl Errand {
             self.note_limp(turn);
         }
         let age = self.age(turn.now);
-        // This node's own shipment prepares for all its writes at once.
+        // This node's own shipment prepares for all its writes at once, and an owner's for a whole crowd's.
         let is_shipped_here =
             (self.visits.last()).is_some_and(|it| it.is_save && it.home == turn.me);
-        if is_delayed(turn, wake, age) && !is_shipped_here && !self.awaits_limping_owners(turn) {
+        if is_delayed(turn, wake, age) && !is_shipped_here && !self.is_held_to_owners(turn) {
             self.route(turn).prepare(turn, self.w, age);
         }
     }
@@ -627,7 +627,11 @@ impl Errand {
             is_save && self.is_held_to_owners(turn) || self.awaits_limping_owners(turn);
         let is_late =
             age >= STAND_INS_PATIENCE && !is_held_to_owners && !route.may_be_swamped(turn);
-        let reach = is_late.then(|| route.reach(turn, self.w, age));
+        // However long a crowd's writes wait, each further home would be an actor in the row for good.
+        let reach = is_late.then(|| match self.is_for_hot_key && turn.peers.is_large() {
+            true => Reach::Only(route.others().take(STAND_INS).collect()),
+            false => route.reach(turn, self.w, age),
+        });
         let reach = reach.filter(|it| route.has_prompt(turn, self.w, it));
         let may_be_home =
             (reach.iter()).any(|it| *it == Reach::Everybody || route.few().contains(&me));

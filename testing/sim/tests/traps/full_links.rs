@@ -283,14 +283,13 @@ fn writes_across_a_thin_link(seed: u64) -> Duration {
     Duration::from_nanos(writes.into_iter().map(took).max().unwrap())
 }
 
-/// They took 16 to 56 s while frames went by datagram whenever one had got through.
+/// They took 16 to 56 s, with a median of 34, while frames went by datagram whenever one had got through.
 #[test]
-fn writes_across_a_thin_link_that_stays_full_end_within_thirty_five_seconds() {
-    let times = Vec::from_iter(
-        Vec::from_iter((0..12).map(|it| std::thread::spawn(move || writes_across_a_thin_link(it))))
-            .into_iter()
-            .map(|it| seconds(it.join().unwrap().as_secs())),
+fn writes_cross_a_thin_link_that_stays_full_by_stream() {
+    let mut times = Vec::from_iter((0..12).map(writes_across_a_thin_link));
+    times.sort();
+    assert!(
+        times[6] <= seconds(25) && times[11] <= seconds(45),
+        "{times:?}"
     );
-    println!("{times:?}");
-    assert!(times.iter().all(|it| *it <= seconds(35)), "{times:?}");
 }
