@@ -497,6 +497,16 @@ impl Errand {
         !self.limp.0.is_zero() && self.is_held_to_owners(turn)
     }
 
+    /// Whether it is one of a crowd's writes, and some owner has lately been slow to answer.
+    fn may_swamp_owners(&self, turn: &Turn) -> bool {
+        let (peers, owners) = (&*turn.peers, turn.view.ring().owners(self.partition));
+        let is_well = |it: &NodeId| {
+            peers.standing(*it, Duty::Untimed) == Standing::Prompt
+                && peers.has_been_steady(*it, HUNG_PATIENCE)
+        };
+        self.is_for_hot_key && peers.is_large() && !owners.iter().all(is_well)
+    }
+
     /// To one of hundreds of entries, an owner with a long queue looks stuck. If its disk is, it makes the write short itself.
     fn has_working_owners(&self, turn: &Turn) -> bool {
         let at_worst = match turn.peers.is_large() {
@@ -522,7 +532,10 @@ impl Errand {
         // This node's own shipment prepares for all its writes at once, and an owner's for a whole crowd's.
         let is_shipped_here =
             (self.visits.last()).is_some_and(|it| it.is_save && it.home == turn.me);
-        if is_delayed(turn, wake, age) && !is_shipped_here && !self.is_held_to_owners(turn) {
+        if is_delayed(turn, wake, age)
+            && !is_shipped_here
+            && !(self.is_held_to_owners(turn) && self.may_swamp_owners(turn))
+        {
             self.route(turn).prepare(turn, self.w, age);
         }
     }
@@ -628,7 +641,7 @@ impl Errand {
         let is_late =
             age >= STAND_INS_PATIENCE && !is_held_to_owners && !route.may_be_swamped(turn);
         // However long a crowd's writes wait, each further home would be an actor in the row for good.
-        let reach = is_late.then(|| match self.is_for_hot_key && turn.peers.is_large() {
+        let reach = is_late.then(|| match self.may_swamp_owners(turn) {
             true => Reach::Only(route.others().take(STAND_INS).collect()),
             false => route.reach(turn, self.w, age),
         });

@@ -276,12 +276,12 @@ fn coordinators_of_a_hot_cart_wait_for_issuers_that_are_all_overloaded() {
     assert_eq!(hot.cluster.counters().get("refused_writes"), 0);
 }
 
-/// An entry has no offer for longer than it remembers one.
+/// It had 15 when writes went on to any member in the end.
 #[test]
 fn a_hot_cart_whose_owners_are_swamped_for_long_gains_no_actor_beyond_their_stand_ins() {
     let mut hot = HotCart::in_cluster_of(10);
     let cpu = Cpu {
-        per_event: millis(20),
+        per_event: millis(40),
         ..Cpu::default()
     };
     let owners = hot.owners.clone();
@@ -293,7 +293,6 @@ fn a_hot_cart_whose_owners_are_swamped_for_long_gains_no_actor_beyond_their_stan
     owners.iter().for_each(|it| hot.cluster.mend_cpu(*it));
     hot.cluster.run_for(seconds(20));
     let actors = hot.row().actor_count();
-    println!("ACTORS {actors}");
     assert!(actors <= 12, "{actors} actors");
 }
 
