@@ -31,4 +31,10 @@ The ceiling is never behind: if the node's own clock is wrong, every other is ri
 
 The first story at first passed without the fix. Its witness was as slow as its pongs, so the home reviewed the add 300 ms later, when the deadline had passed even by its clock.
 
-**Tests.** `a_late_add_to_one_node_stays_although_every_pong_is_as_slow_as_its_clock`, and the two that follow it.
+## A clock that is set back a little
+
+Seed 3000000000289 then lost an add with W = 4. Its node's clock had gone to 178 ms slow, and no pong had come since. A node that is unsure counts on from when it last was sure, but in the first second it did so only if its clock was over 200 ms behind that. The slack is for a jump of the steady clock, of which a first step of 200 ms passes for running.
+The replicas would have corrected the stamp. But the write took 14 s, by when the cart had been destroyed with the line in it. With `w=1` nothing need be slow.
+A node that sees its clock go back, with no pause, now counts on at once.
+
+**Tests.** `a_late_add_to_one_node_stays_although_every_pong_is_as_slow_as_its_clock`, and the three that follow it.

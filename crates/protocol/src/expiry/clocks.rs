@@ -81,6 +81,7 @@ impl Agreement {
             match millis(behind) {
                 behind if behind > READING_LIFE => after(real_now - really_at),
                 behind if behind > LONGEST_STEP || now - at >= READING_LIFE => after(now - at),
+                _ if self.offsets.is_set_back => after(now - at),
                 _ => estimate.time,
             }
         });
@@ -140,6 +141,7 @@ impl Agreement {
         if estimate.is_sure {
             self.last_sure = Some((estimate.time, now, real_now));
             self.has_been_sure |= needed > 1;
+            self.offsets.is_set_back = false;
         }
     }
 }

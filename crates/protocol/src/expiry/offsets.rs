@@ -31,6 +31,8 @@ pub(crate) struct Offsets {
     is_alone: bool,
     /// Pings are timed by a clock that stands still in a pause. So those that were sent by the end of one say nothing.
     doubted: Time,
+    /// This node's clock has been seen to go back since others last bore the time out.
+    pub(super) is_set_back: bool,
 }
 
 /// In milliseconds.
@@ -100,6 +102,8 @@ impl Offsets {
         if has_stepped {
             self.heard.clear();
             self.last.clear();
+            // A jump of the steady clock looks like that only together with a pause.
+            self.is_set_back |= new.reading < old.reading + passed && passed <= LONGEST_STEP;
         }
         if has_stepped || passed > LONGEST_STEP {
             self.doubt(now);

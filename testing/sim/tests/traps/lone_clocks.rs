@@ -183,6 +183,16 @@ fn so_it_does_on_a_node_that_is_in_reach_of_others_and_has_had_no_pong() {
     assert_eq!(shown, "1 pen");
 }
 
+#[test]
+fn so_it_does_on_a_node_whose_clock_has_been_set_back_a_little_since_its_last_pong() {
+    let shown = after_a_late_add_to_one_node(|cluster| {
+        cluster.run_for(millis(8800));
+        cluster.hold_if_any(|item| item.to == A && item.is(Kind::Pong));
+        cluster.set_wall_clock(A, -180);
+    });
+    assert_eq!(shown, "1 pen");
+}
+
 /// Its node and a neighbour tell the time at once, and the owners answer after a pen has come.
 #[test]
 fn a_lifetime_counts_from_the_end_of_a_slow_read() {
