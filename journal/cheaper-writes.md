@@ -50,7 +50,7 @@ These are shares of all the nodes' time in the second of those runs, in the func
 The entry fell from 9.4% to 8.2% over both runs. Four changes share that: its state is prefetched, a context is updated in place, burials are a list where they were a tree, and maps shrink after a stall.
 jemalloc also keeps freed memory for a minute, where it was 10 s, so that one [flush](flushes-in-idle-time.md) reuses the last one's. That was not timed here. An idle node takes as much memory as before.
 
-A merge used to copy the whole row first if it had a deadline, or the feed had a reader. It now notes when the row fell due, and decodes the old row only for a cart that has ended. Copying was 10% of an add to 5,000 lines.
+A merge used to copy the whole row first if it had a deadline, or the feed had a reader. It now notes when the row fell due, and decodes the old row only for a cart that has ended. Copying was 10% of an add to 5,000 lines, while a new process held changes for the feed.
 
 | Allocations, from the test of costs | Before | After |
 |---|--:|--:|
@@ -89,7 +89,7 @@ Keys still cost each replica a search of every table's filter, and two more entr
 
 The prototype took 19 µs for an add, and the roofline is 7. A write of the mix is still over three times the first. Prefetching a row still takes about 1 µs: it is 25 lines in nine blocks, and the processor has room for only so many misses.
 
-An add to 5,000 lines took 1,522 µs, against 144 for five lines, in one run before the copy went. The aim is three times. Encoding is 28% of it, hashing 10%, and patching the log 7%.
+An add to 5,000 lines takes 1,194 µs, against 157 for five lines. The old build took 1,260 and 168, in one run each on three nodes. So that is still over seven times, where the aim is three. Encoding is 28% of it, hashing 10%, and patching the log 7%.
 Only a stored form in parts, each with its own digest, can end those.
 
 ## Wrong guesses
