@@ -115,6 +115,10 @@ fn merge(
             local.store.find_vacancy(partition, stretch)?;
             *vacancy = None;
         }
+        if *is_of_pull && local.pacer.has_time() {
+            let next = rows.iter().take(time::SLICE / time::ROW);
+            local.store.warm_for_merges(next.map(|it| &it.0.key));
+        }
         let mut outcome = Ok(());
         rows.retain(|(parcel, row)| {
             if *is_of_pull {

@@ -183,6 +183,7 @@ pub(super) fn rows(turn: &mut Turn, want: &Want) -> Result<Rows, StoreUnavailabl
     let most_bytes = want.most_bytes.clamp(1, LOAD_BYTES);
     let (mut rows, mut bytes, mut outcome) = (Rows::default(), 0, Ok(()));
     let may_be_bare = turn.level >= Level::V13 && !want.names_receipts();
+    turn.store.warm_digests(want.rows.iter().map(|it| it.0));
     for (index, (row, theirs, held)) in want.rows.iter().enumerate() {
         let from = want.from.filter(|_| index == 0).unwrap_or(Dot::FIRST);
         // It goes on past a cold row, so that all of those are waited for together.

@@ -380,6 +380,11 @@ impl Store {
         self.warm_with(keys, false);
     }
 
+    /// The same for only their digests.
+    pub fn warm_digests(&self, keys: impl IntoIterator<Item = impl Keyed>) {
+        (keys.into_iter()).for_each(|it| self.keys.prefetch(self.id_of(it)));
+    }
+
     /// The same for rows that are about to change, with their leaves.
     pub fn warm_for_merges(&self, keys: impl IntoIterator<Item = impl Keyed>) {
         self.warm_with(keys, true);

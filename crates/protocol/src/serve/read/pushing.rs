@@ -19,11 +19,16 @@ use crate::time::millis;
 use crate::timing::serve::REJOIN;
 use crate::{Map, Time};
 
+/// A request with this gets no reply.
+pub(in crate::serve) const PUSH: Tag = Tag {
+    id: Id(0),
+    round: 0,
+};
 /// Beyond so many keys it forgets them all, and pushes each once more.
 const MAX_KEYS: usize = 1 << 16;
 /// It does so too when no row has been pushed for this long.
 const MEMORY: Duration = Duration::from_mins(1);
-/// While links are coming back, writes pass an owner by. So a row that has changed goes again, but no sooner than this.
+/// While links are coming back, writes pass an owner by. So a row that has changed goes again, after a pause that doubles from this.
 const PAUSE: Duration = millis(25);
 /// A voter that lacks any earlier receipts takes no row.
 const MOST_RECEIPTS: u64 = 128;
@@ -100,7 +105,8 @@ impl Unsettled {
     pub(in crate::serve) fn push(&self, turn: &mut Turn, to: NodeId, returned: Time) -> Option<()> {
         let (now, place) = (turn.now, (self.key.table_hash(), to));
         let is_due = |&(digest, at): &(Digest, Time)| {
-            at < returned || digest != self.digest && at < returned + REJOIN && now - at >= PAUSE
+            let has_paused = now - at >= PAUSE + (at - returned);
+            at < returned || digest != self.digest && at < returned + REJOIN && has_paused
         };
         (turn.peers.pushed.copies.get(&place).is_none_or(is_due)).then_some(())?;
         let (key, held) = (turn.store.with_name(&self.key).ok()?, self.row.receipts());
@@ -113,12 +119,7 @@ impl Unsettled {
             parcel,
             wants_aliases: false,
         };
-        // Nothing waits for the reply.
-        let tag = Tag {
-            id: Id(0),
-            round: 0,
-        };
-        let is_sent = (turn.peers).send_if_quick(to, Item::Request(tag, Request::Replica(share)));
+        let is_sent = (turn.peers).send_if_quick(to, Item::Request(PUSH, Request::Replica(share)));
         turn.counters.rows_pushed += u64::from(is_sent);
         turn.peers.pushed.copies.insert(place, (self.digest, now));
         turn.peers.pushed.latest = now;

@@ -11,7 +11,7 @@ use cartwheel_ring::{Key, NodeId};
 use self::confirming::Confirming;
 pub(crate) use self::showing::Seat;
 use super::holdings::Holdings;
-use super::read::patching;
+use super::read::{patching, pushing};
 use super::{CopyNews, Reply, Tag, ToReplica, Turn, Word};
 use crate::store::{Hold, StoreUnavailable};
 use crate::{Map, Time};
@@ -155,6 +155,9 @@ impl Replica {
                     wants_aliases,
                 } => {
                     let shared = showing::share(turn, parcel, *wants_aliases)?;
+                    if tag == pushing::PUSH {
+                        return Ok(());
+                    }
                     if !*wants_aliases && turn.store.has_many_unsynced_receipts(&parcel.key) {
                         return self.confirming.defer(turn, (from, tag), shared, None);
                     }

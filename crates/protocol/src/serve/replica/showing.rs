@@ -48,6 +48,7 @@ fn answers(
     holdings: &Holdings,
     question: &Question,
 ) -> Result<(Answers, bool), StoreUnavailable> {
+    (turn.store).warm_digests(question.keys.iter().map(|it| &it.key));
     let first = turn.partition_of(&question.keys[0].key);
     let (seat, mut vote, mut is_mixed) = (turn.seat(first), turn.vote(first), false);
     for Asked { key, .. } in &question.keys {
