@@ -87,7 +87,7 @@ fn no_read_waits_for_what_a_busy_link_replays_at_a_heal() {
 #[test]
 fn a_holder_pushes_only_the_rows_that_it_has_changed_in_a_cut() {
     let keys = Vec::from_iter((0..20).map(|it| cart(&format!("{{k}}{it}"))));
-    let (mut cluster, [_, b, _]) = nine(&keys[0]);
+    let (mut cluster, [a, b, _]) = nine(&keys[0]);
     cluster.run_for(seconds(5));
     for key in &keys {
         cluster.save(b, key, add("mug", 1));
@@ -102,6 +102,8 @@ fn a_holder_pushes_only_the_rows_that_it_has_changed_in_a_cut() {
     for key in &keys[1..] {
         assert_eq!(cluster.shows(b, key), "1 mug");
     }
+    // Nor is that one pushed back.
+    assert_eq!(cluster.shows(a, &keys[0]), "1 mug, 1 pen");
     assert_eq!(cluster.counters().get("rows_pushed"), 1);
     cluster.release();
     cluster.finish();

@@ -100,6 +100,15 @@ pub(in crate::serve) fn returned(turn: &Turn, owner: NodeId, has_holders: bool) 
     (may_lack && !turn.peers.is_catching_up(owner)).then_some(returned)
 }
 
+/// This node has merged a push. Its sender is about to be shown the outcome, and so need not be pushed that in return.
+pub(in crate::serve) fn note_received(turn: &mut Turn, from: NodeId, key: &Key) {
+    if let Ok(digest) = turn.store.digest(key) {
+        let place = (turn.store.nameless(key).table_hash(), from);
+        turn.peers.pushed.copies.insert(place, (digest, turn.now));
+        turn.peers.pushed.latest = turn.now;
+    }
+}
+
 impl Unsettled {
     /// Sends it to an owner that has `returned`, unless that has had it since.
     pub(in crate::serve) fn push(&self, turn: &mut Turn, to: NodeId, returned: Time) -> Option<()> {

@@ -156,6 +156,7 @@ impl Replica {
                 } => {
                     let shared = showing::share(turn, parcel, *wants_aliases)?;
                     if tag == pushing::PUSH {
+                        pushing::note_received(turn, from, &parcel.key);
                         return Ok(());
                     }
                     if !*wants_aliases && turn.store.has_many_unsynced_receipts(&parcel.key) {
