@@ -1,8 +1,11 @@
 //! What a read leaves out to be quick at a heal costs no right answer.
 
-use cartwheel_checker::{Change, Request};
-use cartwheel_sim::{add, cart, millis, remove, seconds, set};
+use std::time::Duration;
 
+use cartwheel_checker::{Change, Request};
+use cartwheel_sim::{Cluster, Shape, add, cart, millis, remove, seconds, set};
+
+use crate::known_issues::{C, begin_read, taking, time_of, unwatched};
 use crate::sharing::{on_one_node, read_strictly, strict};
 use crate::{neighbours, nine};
 
@@ -107,4 +110,50 @@ fn a_holder_pushes_only_the_rows_that_it_has_changed_in_a_cut() {
     assert_eq!(cluster.counters().get("rows_pushed"), 1);
     cluster.release();
     cluster.finish();
+}
+
+/// Nine slow nodes serve 1,100 operations a second with ease, even through the cut.
+#[test]
+fn a_busy_cluster_keeps_up_when_a_data_center_rejoins() {
+    (0..6).for_each(rejoin_a_busy_cluster);
+}
+
+fn rejoin_a_busy_cluster(seed: u64) {
+    let shape = Shape {
+        partitions: 64,
+        ..unwatched(3)
+    };
+    let (mut cluster, mut number) = (Cluster::settled(shape, seed), 0);
+    cluster
+        .hosts()
+        .for_each(|it| cluster.starve(it, taking(Duration::from_micros(500))));
+    let mut shop_for = |cluster: &mut Cluster, time| {
+        let (until, mut reads) = (cluster.now() + time, Vec::new());
+        while cluster.now() < until {
+            number += 1;
+            let (host, key) = (number % 9, cart(&(number % 10_007).to_string()));
+            match number % 7 < 2 {
+                true => _ = cluster.begin(host, &key, add("mug", 1)),
+                false => reads.push(begin_read(cluster, host, &key, 2)),
+            }
+            cluster.run_for(Duration::from_micros(900));
+        }
+        reads
+    };
+    let before = shop_for(&mut cluster, seconds(10));
+    cluster.isolate(&[C, C + 3, C + 6]);
+    shop_for(&mut cluster, seconds(55));
+    let during = shop_for(&mut cluster, seconds(5));
+    cluster.mend_all();
+    let after = shop_for(&mut cluster, seconds(10));
+    let [before, during, after] = [before, during, after].map(|reads| {
+        let mut times = Vec::from_iter(reads.into_iter().map(|it| time_of(&mut cluster, it)));
+        times.sort();
+        times[times.len() * 99 / 100]
+    });
+    assert!(before.max(during) <= millis(50), "{before:?}, {during:?}");
+    assert!(
+        after <= millis(200),
+        "the rejoin has stalled the cluster: read p99 is {after:?}"
+    );
 }

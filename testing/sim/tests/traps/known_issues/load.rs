@@ -10,25 +10,25 @@ use cartwheel_sim::{Bottleneck, Cluster, Cpu, Host, Shape, SlowLink, add, cart, 
 use super::{A, B, C, shape};
 use crate::holders::plainly;
 
-fn unwatched(nodes_per_dc: usize) -> Shape {
+pub fn unwatched(nodes_per_dc: usize) -> Shape {
     Shape {
         watches_disks: false,
         ..shape(nodes_per_dc)
     }
 }
 
-fn taking(per_event: Duration) -> Cpu {
+pub fn taking(per_event: Duration) -> Cpu {
     Cpu {
         per_event,
         ..Cpu::default()
     }
 }
 
-fn begin_read(cluster: &mut Cluster, host: Host, key: &Key, r: u8) -> OperationId {
+pub fn begin_read(cluster: &mut Cluster, host: Host, key: &Key, r: u8) -> OperationId {
     cluster.submit(host, key, Request::Read(plainly(r)))
 }
 
-fn time_of(cluster: &mut Cluster, id: OperationId) -> Duration {
+pub fn time_of(cluster: &mut Cluster, id: OperationId) -> Duration {
     cluster.run_until(seconds(60), |it| it.outcome(id).is_some());
     match cluster.outcome(id) {
         Some(_) => Duration::from_nanos(cluster.operation(id).end - cluster.operation(id).start),
@@ -43,53 +43,6 @@ fn a_megabyte() -> Write {
         changes: Vec::from_iter((0..1000).map(|it| Change::Add(format!("{it:01000}"), 1))),
         ..add("", 1)
     }
-}
-
-/// Nine slow nodes serve 1,100 operations a second with ease, even through the cut.
-#[test]
-#[should_panic = "the rejoin has stalled the cluster"]
-fn a_busy_cluster_keeps_up_when_a_data_center_rejoins() {
-    (0..6).rev().for_each(rejoin_a_busy_cluster);
-}
-
-fn rejoin_a_busy_cluster(seed: u64) {
-    let shape = Shape {
-        partitions: 64,
-        ..unwatched(3)
-    };
-    let (mut cluster, mut number) = (Cluster::settled(shape, seed), 0);
-    cluster
-        .hosts()
-        .for_each(|it| cluster.starve(it, taking(Duration::from_micros(500))));
-    let mut shop_for = |cluster: &mut Cluster, time| {
-        let (until, mut reads) = (cluster.now() + time, Vec::new());
-        while cluster.now() < until {
-            number += 1;
-            let (host, key) = (number % 9, cart(&(number % 10_007).to_string()));
-            match number % 7 < 2 {
-                true => _ = cluster.begin(host, &key, add("mug", 1)),
-                false => reads.push(begin_read(cluster, host, &key, 2)),
-            }
-            cluster.run_for(Duration::from_micros(900));
-        }
-        reads
-    };
-    let before = shop_for(&mut cluster, seconds(10));
-    cluster.isolate(&[C, C + 3, C + 6]);
-    shop_for(&mut cluster, seconds(55));
-    let during = shop_for(&mut cluster, seconds(5));
-    cluster.mend_all();
-    let after = shop_for(&mut cluster, seconds(10));
-    let [before, during, after] = [before, during, after].map(|reads| {
-        let mut times = Vec::from_iter(reads.into_iter().map(|it| time_of(&mut cluster, it)));
-        times.sort();
-        times[times.len() * 99 / 100]
-    });
-    assert!(before.max(during) <= millis(50), "{before:?}, {during:?}");
-    assert!(
-        after <= millis(200),
-        "the rejoin has stalled the cluster: read p99 is {after:?}"
-    );
 }
 
 /// The nodes keep up with their usual work. The read needs the one that has restarted.

@@ -19,6 +19,7 @@ use cartwheel_checker::{Read, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, add, seconds};
 
+pub use self::load::{begin_read, taking, time_of, unwatched};
 pub use self::refusals::{assert_saved_in_time, write_as_peers_return};
 
 pub const A: Host = 0;
