@@ -60,6 +60,7 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [No command waits to be first on its connection](shared-connections.md): transactions, scripts and reads of large carts.
 - [The door renders a cart once, and hands requests over through a slab](the-door.md): a slab for requests, replies that are rendered once, and carts that need no timeline.
 - [A side that is cut off prepares its requests while it waits](the-first-seconds-of-a-cut.md): the door took a cut for an overload.
+- [A healed link warms up, and fewer rows go ahead of reads](the-tail-of-a-heal.md).
 
 ## Membership, catching up and repair
 
