@@ -54,6 +54,7 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [No lease without a timekeeper](no-lease-without-a-timekeeper.md) (current, but writes now wait every lease out): a data center's only machine reads by quorum. [A patch](no-lease-without-a-timekeeper.patch) that waits every lease out took writes past 2 s.
 - [A starved node slows its clock, and closes its door early](overloads-that-end.md): a starved node slows its clock and closes its door early, which took 120 nodes from 600 writes a second to 25,000.
 - [One poll for the reads of a turn](ballots.md): one poll for all the reads of a turn, and a row that goes ahead of its question in a rejoin.
+- [A write goes beyond slow stand-ins, but only to two outposts](outposts.md): keeping late writes to the stand-ins had broken the bound of 2 s above 25 members.
 - [A long row goes to its reader as a patch of the last](patched-answers.md).
 - [A saturated node of a large cluster slows its clock, and lateness keeps a write near its owners](saturated-clusters.md): 600 real nodes stopped for good in any overload, until a node with no time to spare slowed its clock too.
 - [A read seldom takes a second round trip](second-rounds.md): why reads took them in an outage, and how a crowd backs off from a hot cart.
@@ -238,6 +239,7 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [Rows merge in place](merging-in-place.md): a merge costs what its delta does. Encoding and decoding still cost what the row does.
 - [Release builds are guided by a recorded profile](profile-guided-builds.md): a recorded profile takes a sixth off a node's CPU, and is kept in the repository so that every release build has it.
 - [A read through an owner that is catching up takes one round](reads-without-a-vote.md): it keeps what its two voters differ in, and marks the context.
+- [A crowded cart is read through a few relays, and its writes stay with its owners](relays.md): one cart through 600 nodes cost its owners 17 packets a request, and a stall of theirs became a storm.
 - [A turn's writes are saved as one shipment](shipments.md) (current, from level 13): a ninth of the messages, whether writes are full or short. It splits where a replica tells them apart.
 - [A read waits less for turns, repeats and the processor](waits-of-a-read.md): shorter turns, sooner repeats and short time slices, at the price of idle CPU.
 - [Where the time goes at full size](where-the-time-goes.md): 600 nodes answer 5.5 million requests a second. The tail is the owners of hot carts, on machines that their hosts rob.

@@ -5,7 +5,7 @@ summary: "600 real nodes stopped for good in any overload, until a node with no 
 
 # A saturated node of a large cluster slows its clock, and lateness keeps a write near its owners
 
-*2027-01-10. Status: current. It amends [the slow clock](overloads-that-end.md).*
+*2027-01-10. Status: current. It amends [the slow clock](overloads-that-end.md), and is amended by [outposts](outposts.md).*
 
 **Decision.** In a cluster of over 25 members, a node that has no time to spare halves the rate of its clock every 100 ms, down to 1/128, even if it has a core to itself. It doubles the rate twice as fast once it has.
 And lateness takes a write beyond its owners and their stand-ins only while most members answer without a queue. Silence still takes it anywhere.
@@ -55,6 +55,6 @@ The rule on stand-ins matters in a cut, where holders cannot be avoided. With it
 ## What it costs
 
 - A saturated node is slow to find a peer silent, and its repair is slow too. Both resume once it has time to spare. After a heal on machines that stayed saturated, 226,000 hints took 90 s to fall to a sixth, and reads asked holders all that time.
-- If most members of a large cluster are slow, a write whose owners and stand-ins are all among them waits for those, although some other nodes may be prompt. So the bound of 2 s does not hold there. The same goes for the small side of a cut: with both stand-ins' syncs taking 2.5 s, a simulated write took 5.2 s, where it had taken 2.5.
-- A hot cart through all nodes still stalls 600 of them.
+- If most members of a large cluster are slow, a write whose owners and stand-ins are all among them waits for those, although some other nodes may be prompt. So the bound of 2 s does not hold there. The same goes for the small side of a cut: with both stand-ins' syncs taking 2.5 s, a simulated write took 5.2 s, where it had taken 2.5. [Outposts](outposts.md) have since restored the bound.
+- A hot cart through all nodes still stalled 600 of them, until [relays](relays.md).
 - Time that a hypervisor takes counts as time to spare.

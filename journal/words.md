@@ -28,6 +28,8 @@ topic: Testing
 | **Entry**, **coordinator** | The node that a client's request reached, and the part of it that turns the request into reads and writes. |
 | **Home** | The node that numbers and saves a key's writes for one data center, normally its owner there. |
 | **Full**, **short** | A write is full when W voters have it on disk, and otherwise short. A client is told that a short one is degraded. |
+| **Crowd**, **relay** | A crowd is many entries that ask for one key. Each has one of a few relays [read it](relays.md) for all. |
+| **Outpost** | A member that takes the writes for which an owner and its stand-ins are [too slow](outposts.md). |
 | **Holder**, **backer**, **follower** | A holder keeps a short write, and tells the members, whose reads then ask it. A voter that has all its writes backs it, and is asked in its place. In a large cluster it tells only its followers, which read its partitions. |
 | **Pair**, **cover** | While one of three owners is away, the other two count toward a write only together. Each that has synced from the other is a cover: it has every write that was not degraded. |
 | **Caretaker** | A previous owner that counts toward reads until its successor *relieves* it. |

@@ -70,3 +70,24 @@ At `b7a0591c` the list has 29 seeds, where it had 24, and no fresh seeds have be
 
 **Seed 742 went from 29 to 50 s**, which is past the 35 s that the list allows, so it is now an expected failure of its own. That test's ceiling was 45 s for the other seed, and is 51 s for this one. A link of 24 kB/s stays full in it.
 It took 29 s at `ebf01bde`, and 44 s or more at `8353db89`. Between them, a replica's long requests came to go as datagrams and more rows came to be pushed ahead of reads. Either could waste a thin link, but we have not traced it.
+
+## The thin link, traced
+
+Neither was the cause. A story with that link, 15 nodes and 150 writes sends two to five rows ahead, and its slowest write took from 16 to 56 s over twelve seeds. So 29 and 50 s were two draws.
+
+The link was offered about four times what it carries, nearly all in pings and probes. We took that for the cause, and were wrong. Some datagrams still got through, and each of those sent the next frames by datagram again, to be lost at the cost of several slow round trips.
+
+| Twelve seeds each | Median of the slowest write, s | Range |
+|---|--:|--:|
+| Before | 34 | 16 to 56 |
+| A small cluster rations its probes, as a large one does | 36 | 17 to 51 |
+| No alarm or search while three peers are far | 41 | 26 to 50 |
+| One ping a second to a late peer | 41 | 28 to 50 |
+| All three, with strain | 42 | 32 to 47 |
+| A peer keeps to its stream once that has overtaken its datagrams | 26 | 20 to 59 |
+| Every slow peer does, once three have shown that | 23 | 17 to 37 |
+| **Every slow peer does, once any has shown that** | **17** | **15 to 31** |
+| Every slow peer always does | 20 | 17 to 24 |
+
+The last would put long and healthy links on TCP. The chosen rule lasts 30 s, ends with a quick answer or a stalled stream, and is only for a cluster of up to 25, whose streams are ready.
+Seed 742 now passes, and is back in the search. Of fresh seeds, 3 in 608 had a late write, against 2 in 478 before. The further one, 81000524, takes 24 s behind links of 4 s, with this rule or without, and was not traced.

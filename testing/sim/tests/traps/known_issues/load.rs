@@ -5,7 +5,9 @@ use std::time::Duration;
 use cartwheel_checker::{Change, OperationId, Read, Request, Write};
 use cartwheel_protocol::Pacing;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Bottleneck, Cluster, Cpu, Host, Shape, SlowLink, add, cart, millis, remove, seconds};
+use cartwheel_sim::{
+    Bottleneck, Cluster, Cpu, Host, Shape, SlowLink, add, cart, millis, remove, seconds,
+};
 
 use super::{A, B, C, shape};
 use crate::holders::plainly;
@@ -247,5 +249,8 @@ fn a_cart_does_not_grow_with_edits_whose_contexts_cross_a_cut() {
         runs[1].saturating_sub(runs[0])
     });
     assert!(control <= 5, "{control}");
-    assert!(grown <= 5, "the cart has grown with its edits: {grown} runs");
+    assert!(
+        grown <= 5,
+        "the cart has grown with its edits: {grown} runs"
+    );
 }
