@@ -39,3 +39,14 @@ Most stalled writes turn short at 1.2 s, while the node is idle. The batches sta
 - A connection has at most 1,024 commands under way. A busy one fills in 0.3 to 1 s, and its later commands wait for the silence.
 - Every edit of those 1.6 s is saved twice.
 - One earlier run had a first window of 5 s. It was not traced.
+- **At 11,667 a core the first writes miss 2 s in about one run of three**: their p99 is either 1,800 to 1,870 ms or about 2,200. The cause is not known.
+
+### What is known of that miss
+
+In two runs we logged, at the door, each command that took over 1.5 s. The far peers fell silent at 1,640 to 1,790 ms, and most writes were answered by 1,890.
+Nearly all that passed 2 s waited a further 220 to 230 ms after the commands before them on their connection, and one 428. Those on different nodes ended together, at about 2,000 to 2,075.
+That looks like a second timed wait. It is not the clients' failover, since reads are answered by 1.8 s. None of these suspects was tested:
+
+- After a slow trip a key's next convoy may gather for up to 300 ms (`coordinator/convoy.rs`), and a trip across the cut takes 1.7 s.
+- A node waits 125 or 250 ms before it leaves its witnesses.
+- The door may let fewer in after so many late answers, while the hottest node works off 6,000 commands.
