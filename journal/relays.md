@@ -57,7 +57,7 @@ The simulated storm stops the owners for 0.8 s of each second, for 15 s, under 1
 | Relays are on different machines, and kept through 150 ms of lateness | | 1.5 in the stalls, and 2.6 as they end |
 | While any owner is unsteady: no alarm, and no home beyond the stand-ins | | **1.8; at rest with 1,530 bytes**; 2,543 unanswered in 5 s |
 
-The last rule took a cart whose owners were swamped for 40 s from 15 actors to 9, at 30 nodes. Without the last four rows, 54 real nodes had taken one to 169 actors in an outage under overload. That run was not repeated here.
+The last rule took a cart whose owners were swamped for 40 s from 15 actors to 9, at 30 nodes. With relays alone, 54 real nodes had taken one to 169 actors in an outage under overload. That run was not repeated here.
 
 ## Wrong guesses
 

@@ -30,7 +30,7 @@ pub(super) struct Relaying {
 #[derive(Default)]
 struct Line {
     gathering: Vec<Principal>,
-    /// When each left, oldest first.
+    /// When each left, oldest first. These times are on the clock that never runs slow.
     under_way: Vec<(Ticket, Time)>,
     last_took: Duration,
     last_left: Time,
@@ -75,18 +75,19 @@ impl Relaying {
 
     pub fn begin_reads(&mut self, local: &mut Local, ballots: &mut Ballots) {
         self.lines.retain(|order, line| {
-            let oldest = (line.under_way.first()).map_or(Duration::ZERO, |it| local.now - it.1);
+            let oldest =
+                (line.under_way.first()).map_or(Duration::ZERO, |it| local.real_now - it.1);
             let pause = (oldest.max(line.last_took) / READS_IN_A_ROUND_TRIP)
                 .clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
-            if !line.gathering.is_empty() && local.now - line.last_left >= pause {
+            if !line.gathering.is_empty() && local.real_now - line.last_left >= pause {
                 let (ticket, principals) = (own_ticket(local), std::mem::take(&mut line.gathering));
                 self.reading.insert(ticket, (order.clone(), principals));
-                line.under_way.push((ticket, local.now));
-                line.last_left = local.now;
+                line.under_way.push((ticket, local.real_now));
+                line.last_left = local.real_now;
                 ballots.join(Asker::Client(ticket), order.read());
             }
             !(line.under_way.is_empty() && line.gathering.is_empty())
-                || local.now - line.last_left < line.last_took + pause
+                || local.real_now - line.last_left < line.last_took + pause
         });
     }
 
@@ -103,7 +104,7 @@ impl Relaying {
         let (order, principals) = self.reading.remove(&ticket).expect("it is awaited");
         let line = self.lines.get_mut(&order).expect("it has a read");
         for (_, left) in line.under_way.extract_if(.., |it| it.0 == ticket) {
-            line.last_took = local.now - left;
+            line.last_took = local.real_now - left;
         }
         self.waiting -= principals.len();
         let (relayed, key) = (

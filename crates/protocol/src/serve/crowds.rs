@@ -120,7 +120,8 @@ impl Crowds {
     }
 
     pub fn admit(&mut self, turn: &mut Turn) -> Vec<(NodeId, Item)> {
-        let now = turn.now;
+        // A saturated node's slow clock would make seconds of each pause.
+        let now = turn.real_now;
         if self.waiting.is_empty() || now < self.next_admission && self.waiting.len() < MAX_WAITING
         {
             return Vec::new();
