@@ -231,11 +231,22 @@ fn an_entry_that_lacks_a_whole_request_has_it_once_it_has_shown_it() {
 
 #[test]
 fn a_question_does_not_overtake_a_long_delta() {
+    read_behind_a_delta(40, 100);
+}
+
+#[test]
+fn a_question_does_not_overtake_a_delta_that_only_just_fits_a_datagram() {
+    (400..600)
+        .step_by(8)
+        .for_each(|it| read_behind_a_delta(2, it));
+}
+
+fn read_behind_a_delta(lines: usize, name: usize) {
     let key = cart("k");
     let (mut cluster, [a, ..]) = three();
     cluster.save(a, &key, everywhere("mug"));
     let mut swap = remove(cluster.read(a, &key), "mug");
-    (swap.changes).extend((0..40).map(|it| Change::Add(format!("{it:0100}"), 1)));
+    (swap.changes).extend((0..lines).map(|it| Change::Add(format!("{it:0name$}"), 1)));
     let stalling = SlowLink {
         stream_bytes_per_second: Some(10_000),
         ..SlowLink::default()
@@ -245,7 +256,7 @@ fn a_question_does_not_overtake_a_long_delta() {
     while cluster.stored(a, &key).quantity(b"mug") > 0 {
         cluster.run_for(millis(1));
     }
-    assert_eq!(cluster.shows(a, &key).matches(", ").count(), 39);
+    assert_eq!(cluster.shows(a, &key).matches(", ").count(), lines - 1);
     assert_eq!(cluster.counters().get("reads_shared"), 0);
     cluster.wait(write);
     cluster.finish();

@@ -562,8 +562,9 @@ impl Peers {
         // Any other may have to stay behind an earlier item of its track.
         let may_go_ahead = matches!(request, Request::Replica(_));
         let bytes = encode(Item::Request(tag, request));
+        // It may be smaller than it was taken for.
         if may_go_ahead
-            && self.takes_pieces(to, bytes.len())
+            && (bytes.len() <= SMALL_ITEM_BYTES || self.takes_pieces(to, bytes.len()))
             && self.channel.credit(to, Track::Quick) > 2 * bytes.len()
         {
             for piece in pieces::split(bytes, pieces::MOST_IN_FLOW) {
