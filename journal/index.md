@@ -55,13 +55,13 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [A starved node slows its clock, and closes its door early](overloads-that-end.md): a starved node slows its clock and closes its door early, which took 120 nodes from 600 writes a second to 25,000.
 - [One poll for the reads of a turn](ballots.md): one poll for all the reads of a turn, and a row that goes ahead of its question in a rejoin.
 - [A write goes beyond slow stand-ins, but only to two outposts](outposts.md): keeping late writes to the stand-ins had broken the bound of 2 s above 25 members.
-- [A long row goes to its reader as a patch of the last](patched-answers.md).
+- [A long row goes to its reader as a patch of the last](patched-answers.md): a hot cart was in nearly every answer, and now takes a tenth of the bytes.
 - [A saturated node of a large cluster slows its clock, and lateness keeps a write near its owners](saturated-clusters.md): 600 real nodes stopped for good in any overload, until a node with no time to spare slowed its clock too.
 - [A read seldom takes a second round trip](second-rounds.md): why reads took them in an outage, and how a crowd backs off from a hot cart.
 - [No command waits to be first on its connection](shared-connections.md): transactions, scripts and reads of large carts.
 - [The door renders a cart once, and hands requests over through a slab](the-door.md): a slab for requests, replies that are rendered once, and carts that need no timeline.
 - [A side that is cut off prepares its requests while it waits](the-first-seconds-of-a-cut.md): the door took a cut for an overload.
-- [A healed link warms up, and fewer rows go ahead of reads](the-tail-of-a-heal.md).
+- [A healed link warms up, and fewer rows go ahead of reads](the-tail-of-a-heal.md): what the slowest reads waited for, and why repair no longer gives way.
 
 ## Membership, catching up and repair
 

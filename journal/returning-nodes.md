@@ -5,7 +5,7 @@ summary: "a node that restarts in a busy cluster catches up before it opens, and
 
 # A returning node catches up before it opens, and repair gives way
 
-*2027-01-10. Status: current. It follows [pulls by the group](pulls-by-the-group.md). [A later entry](reads-without-a-vote.md) has the reads of a node that opens without a vote.*
+*2027-01-10. Status: current. It follows [pulls by the group](pulls-by-the-group.md). [A later entry](reads-without-a-vote.md) has the reads of a node that opens without a vote. Repair [no longer gives way](the-tail-of-a-heal.md).*
 
 **Decision.** A node that restarts in a busy cluster keeps its ports closed until it votes, but only until 4.5 s after its start, and a data center's nodes open together.
 On a node with no idle time, pulls get a fiftieth of it, for up to 10 s. A strained source holds a pull to four floors, and sends rows without decoding them.
