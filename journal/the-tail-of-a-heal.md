@@ -27,7 +27,7 @@ These are **single runs without LTO, on a machine whose speed changed by half**,
 | A node that was off its processor | 0.03 | 0.03 | 0.42 | 0.02 | 0.01 |
 | A cold row, a lost datagram, or the far voter's distance | 0 | 0 | 0 | 0 | 0 |
 
-The later build lacks the last two changes below. The earlier one could not be logged at 11,667 here: with LTO and no log, it stalled for the rest of the run, at a p99 of 2 to 12 s. The later one, without LTO, had 213, 86, 62, 63 and 44 ms in the heal's first five windows of 2 s.
+The later build still pushed rows back, and streamed deltas that only just fit. The earlier one could not be logged at 11,667 here: with LTO and no log, on a starved machine, it stalled for the rest of the run, at a p99 of 2 to 12 s. The later one, without LTO, had 213, 86, 62, 63 and 44 ms in the heal's first five windows of 2 s.
 
 At 7,500, a returning node spent about 8% of its time on pulls, 3% on pushing rows and merging others' pushes, and 4% on answers and their rows. No other part stood out.
 
@@ -44,7 +44,7 @@ At 7,500, a returning node spent about 8% of its time on pulls, 3% on pushing ro
 | A delta within 100 bytes of a datagram's room went by stream, and questions overtook it | It goes as a datagram | Only in a story. A returning node had sent up to 26 requests a second by stream, and we do not know how many were such |
 | A ballot listed the holders once for each key | Once for each set, and slots are fetched ahead | It had been 0.7% of a returning node |
 
-With all but the last three, `a_busy_cluster_keeps_up_when_a_data_center_rejoins` passes under each of six seeds, with a p99 of under 200 ms. Its median read had taken 828.
+With the first three and the last, `a_busy_cluster_keeps_up_when_a_data_center_rejoins` passes under each of six seeds, with a p99 of under 200 ms. Its median read had taken 828.
 
 **The floor.** Pulls had been held to 2% of a node with no idle time, which broke the promise of `--pace-floor`, for a gain that was never measured. That is deleted. At the floor they fetch about 2,300 rows a second, and took 5% of a saturated node.
 
@@ -59,7 +59,7 @@ A random search of 3,000 fresh seeds with a warm-up on every link, however idle,
 
 - **The warm-up had been [tried and reverted](pulls-by-the-group.md#what-failed)**, when sharing hid its gain. It also had a fault. Replies to the replayed writes seemed to have taken the whole cut, so the returning disks were stuck for 5 s, and writes stayed short.
   With that fault the busy story still failed under two seeds of seven. Debts are now excused as the warm-up begins.
-- **Trusting the bits of any holder.** That fault made holders of the large side, which then stopped pushing its full writes. One node took 2,800 second rounds. The bits now count only if they began before the heal.
+- **Trusting the bits of any holder.** The large side became holders at the heal, probably by that fault, and then stopped pushing its full writes. One node took 2,800 second rounds. The bits now count only if they began before the heal.
 - **No warm-up for a peer whose last answer was slow.** The first echo after a cut often looks slow, so most nodes skipped it. Reads ask a far holder anyway.
 
 ## Wrong guesses
