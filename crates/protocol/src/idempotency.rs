@@ -223,7 +223,9 @@ pub(crate) fn aliases_among<'a>(receipts: impl IntoIterator<Item = &'a Receipt>)
     let twins = (receipts.chunk_by(|a, b| a.request == b.request)).filter(|it| it.len() > 1);
     let aliasing = |twins: &[&Receipt]| {
         Row::aliasing(&Vec::from_iter(
-            twins.iter().map(|it| &it.allocation.spans[..]),
+            twins
+                .iter()
+                .map(|it| lifetime::spans_of_changes(&it.allocation)),
         ))
     };
     Row::merge_all(&mut Vec::from_iter(twins.map(aliasing)))

@@ -1,12 +1,12 @@
 //! The receipt of a write that [gives its cart a deadline](crate::Write::expires_in).
 //!
-//! Its last span is the deadline's dot, so twin deadlines end together as twin lines do. The lifetime is no part of the
+//! Its last span is the deadline's dot, which a retry repeats if it finds the receipt. The lifetime is no part of the
 //! fingerprint, since an attempt that saved its deadline apart is still a twin. It is a **mark** in the top two bytes of the
 //! allocation's timestamp, which no clock reaches.
 
 use std::time::Duration;
 
-use cartwheel_causal::{DEADLINE_FIELD, Row, Timestamp};
+use cartwheel_causal::{Allocation, DEADLINE_FIELD, Row, Span, Timestamp};
 
 use super::{KeyedRequest, Receipt};
 
@@ -26,6 +26,15 @@ pub(crate) fn marked(timestamp: Timestamp, lifetime: Duration) -> Timestamp {
 
 pub(crate) fn unmarked(timestamp: Timestamp) -> Timestamp {
     Timestamp(timestamp.0 & ((1 << TIME_BITS) - 1))
+}
+
+/// The dots of an attempt that are aliases of another's. Its deadline is none: each attempt's has replaced other deadlines, and may be
+/// all that shows its cart to have lived on. A write that ends one does not take over what the other stood for.
+pub(crate) fn spans_of_changes(Allocation { spans, timestamp }: &Allocation) -> &[Span] {
+    match spans.split_last() {
+        Some((_, changes)) if mark_of(*timestamp) != 0 => changes,
+        _ => spans,
+    }
 }
 
 /// What the receipts under a write's idempotency key say of it.
@@ -78,7 +87,7 @@ pub(crate) fn stored_deadlines(copy: &Row) -> Row {
 
 #[cfg(test)]
 mod tests {
-    use cartwheel_causal::{Allocation, Dot, Lane};
+    use cartwheel_causal::{Dot, Lane};
 
     use super::*;
 
