@@ -183,6 +183,37 @@ fn of_attempts_on_both_sides_of_a_cut_the_later_deadline_counts_and_a_renewal_en
     }
 }
 
+/// The cart lapses on the small side, and is renewed in time on the large. Only the large side's attempt then shows that it lived on.
+#[test]
+fn a_write_that_ends_one_attempts_deadline_leaves_the_renewal_that_the_other_made() {
+    for (change, left) in [(add(b"hat"), 5), (Change::Clear, 2)] {
+        let (mut cluster, [large, _, small]) = nine(&cart("k"));
+        let [one, other] = neighbours(&cluster, small);
+        cluster.run_for(seconds(2));
+        cluster.isolate(&[small, one, other]);
+        for (via, item, lifetime) in [(small, b"mug", 4), (large, b"cup", 20)] {
+            ask(&mut cluster, via, &lasting(add(item), seconds(lifetime))).unwrap();
+        }
+        ask(&mut cluster, large, &lasting(add(b"jar"), seconds(20))).unwrap();
+        cluster.run_for(seconds(6));
+        for via in [small, large] {
+            ask(&mut cluster, via, &keyed(lasting(add(b"pen"), DAY))).unwrap();
+        }
+        let last = Write {
+            context: Some(read(&mut cluster, small, "k").context()),
+            ..lasting(change, 7 * DAY)
+        };
+        ask(&mut cluster, small, &last).unwrap();
+        crate::renewals::heal(&mut cluster);
+        let cart = read(&mut cluster, large, "k").decoded;
+        let are_left = cart.quantity(b"cup") == 1 && cart.quantity(b"jar") == 1;
+        assert!(
+            are_left && cart.items().count() >= left,
+            "saved lines are lost: {cart:?}"
+        );
+    }
+}
+
 #[test]
 fn a_write_whose_look_fails_is_saved_in_time_and_shortens_nothing() {
     let (mut cluster, [a, ..]) = nine(&cart("k"));
