@@ -33,7 +33,6 @@ pub(super) enum State {
 /// In order, and all idle.
 pub(super) fn spells_of(row: &Row) -> Vec<Spell> {
     let mut lifetimes = Vec::from_iter(Lifetime::all_dated_in(row));
-    join_twins(&mut lifetimes, row);
     // One from a slow read can end before it begins. It comes last, or the order of the dots would decide whether it joins the others.
     lifetimes.sort_by_key(|(_, it)| (it.since, it.until < Deadline::At(it.since)));
     let mut spells = Vec::<Spell>::new();
@@ -87,19 +86,6 @@ pub(super) fn spells_of(row: &Row) -> Vec<Spell> {
         }
     }
     spells
-}
-
-/// The attempts at one write gave one deadline, so the later counts. Apart, one could pass and be destroyed, and end its twin too.
-fn join_twins(lifetimes: &mut [(Span, Lifetime)], row: &Row) {
-    if lifetimes.len() < 2 || row.aliases().next().is_none() {
-        return;
-    }
-    for place in 0..lifetimes.len() {
-        let twins = row.and_twins(&Row::killing([lifetimes[place].0]));
-        let twins = lifetimes.iter().filter(|(dots, _)| twins.has_seen(*dots));
-        let since = twins.map(|(_, it)| it.since).min();
-        lifetimes[place].1.since = since.expect("it is among them");
-    }
 }
 
 impl Spell {

@@ -13,17 +13,11 @@ fn attempt(copy: &Row, now: u64, deadline: u64) -> Row {
     })
 }
 
-/// Says that the writes which were made at these times are twins, in their first `dots`.
-fn twins(times: [u64; 2], dots: u64) -> Row {
-    let spans = times.map(|time| {
-        let (lane, end) = (Lane(time), |start| start + 1);
-        Vec::from_iter((0..dots).map(|start| Span {
-            lane,
-            start,
-            end: end(start),
-        }))
-    });
-    Row::aliasing(&[&spans[0], &spans[1]])
+/// Says that the lines which were made at these times are twins.
+fn twins(times: [u64; 2]) -> Row {
+    let (start, end) = (0, 1);
+    let [one, other] = times.map(Lane).map(|lane| Span { lane, start, end });
+    Row::aliasing(&[&[one], &[other]])
 }
 
 fn deadline(row: &Row, now: u64) -> Option<Timestamp> {
@@ -35,32 +29,23 @@ fn of_twin_deadlines_the_later_counts_even_if_the_other_had_passed_when_it_was_g
     for retried in [5, 15] {
         let (nothing, end) = (Row::default(), retried + 10);
         let both = attempt(&nothing, 1, 11).merge(&attempt(&nothing, retried, end));
-        let both = both.merge(&twins([1, retried], 2));
+        let both = both.merge(&twins([1, retried]));
         assert_eq!(items(&both, end), ["pen"]);
         assert_eq!(deadline(&both, end), Some(Timestamp(end)));
-        assert_eq!(falls_due(&both), [Timestamp(end)]);
+        assert_eq!(falls_due(&both).last(), Some(&Timestamp(end)));
         let horizon = Timestamp(end);
-        assert_eq!(Timeline::as_of(&both, horizon).destruction(horizon), None);
+        let swept = Timeline::as_of(&both, horizon).destruction(horizon);
+        let both = both.merge(&swept.unwrap_or_default());
+        assert_eq!(items(&both, end), ["pen"]);
         assert_eq!(items(&both, end + 1), [""; 0]);
     }
-}
-
-#[test]
-fn a_deadline_that_replaces_one_twin_replaces_both() {
-    let (first, retry) = (
-        attempt(&Row::default(), 1, 100),
-        attempt(&Row::default(), 5, 104),
-    );
-    let row = expire(&first, 6, 10).merge(&retry).merge(&twins([1, 5], 2));
-    assert_eq!(deadline(&row, 7), Some(Timestamp(10)));
-    assert_eq!(items(&row, 11), [""; 0]);
 }
 
 /// One side's deadline sees the first attempt at an add, and has passed when the other side's is given and sees the retry.
 fn twin_lines_under_two_deadlines() -> Row {
     let near = expire(&add_line(&Row::default(), 1, "pen"), 2, 10);
     let far = expire(&add_line(&Row::default(), 5, "pen"), 15, 30);
-    near.merge(&far).merge(&twins([1, 5], 1))
+    near.merge(&far).merge(&twins([1, 5]))
 }
 
 #[test]

@@ -164,8 +164,8 @@ fn a_retry_that_only_its_home_knows_of_saves_the_first_attempts_deadline() {
 }
 
 #[test]
-fn of_attempts_on_both_sides_of_a_cut_the_later_deadline_counts_and_a_renewal_ends_both() {
-    for renews in [false, true] {
+fn of_attempts_on_both_sides_of_a_cut_and_a_renewal_that_saw_only_one_the_latest_deadline_counts() {
+    for renewal in [None, Some(seconds(100)), Some(7 * DAY)] {
         let (mut cluster, [a, _, c]) = nine(&cart("k"));
         let [d, e] = neighbours(&cluster, c);
         cluster.isolate(&[c, d, e]);
@@ -173,8 +173,9 @@ fn of_attempts_on_both_sides_of_a_cut_the_later_deadline_counts_and_a_renewal_en
         ask(&mut cluster, a, &write).unwrap();
         cluster.run_for(seconds(3));
         let mut given = ask(&mut cluster, c, &write).unwrap().deadline;
-        if renews {
-            given = (ask(&mut cluster, a, &lasting(add(b"pen"), seconds(100))).unwrap()).deadline;
+        if let Some(lifetime) = renewal {
+            let renewed = ask(&mut cluster, a, &lasting(add(b"pen"), lifetime)).unwrap();
+            given = given.max(renewed.deadline);
         }
         cluster.heal();
         cluster.settle();
