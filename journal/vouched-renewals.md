@@ -5,7 +5,7 @@ summary: "in a split or a rejoin, `EXPIRE` waits in no line."
 
 # A read vouches for a renewal, which then waits in no line
 
-*2027-01-10. Status: current, from level 13.*
+*2027-01-10. Status: current, from level 13. [A later entry](the-shops-hottest-cart.md) has newer figures.*
 
 **Decision.** In a split or a rejoin, a plain `EXPIRE` still reads its key. If that shows a cart whose life it only lengthens, its home then works it out as it does when healthy, and it holds no key.
 The read's word goes with the write: `crates/expiry/src/vouching.rs`.
