@@ -43,7 +43,7 @@ A read that has taken over 0.1 s now takes its node's clock anew. The test is `a
 
 ## Further seeds
 
-Those from 100,000 on, in every family, found three more in 6,000. All were among the 1,000 for renewals.
+Those from 100,000 on, in every family, found three more in 5,000, all among the 1,000 for renewals. Seed 3000000100566 refused a write with W nodes in reach, and was not traced.
 
 **4000000100606: a deadline is void although no write was degraded.** A deadline crossed the removal of the cart's only line, and so flagged itself. A second deadline, from an older read, was saved with a new line. Only then did the removal's slow second round drop the first. The second had missed a flag and a drop, so its line never expired.
 Its replicas had shown it the flag, and a deadline whose lines had all ended. Its [addendum](a-line-outlives-its-own-deadline.md) now lists that one's drop in advance, as a renewal does for the deadlines that it replaces. If the flag too comes only afterwards, the deadline is still void, and the cart stays until its next.
@@ -52,7 +52,7 @@ Its replicas had shown it the flag, and a deadline whose lines had all ended. It
 
 **4000000100735: a read misses a degraded write, 2.4 s after a heal.** The link had turned very slow during the cut, and was full too. Its first packet came back after the read had begun, so this is [forced](../../docs/impossible.md#a-read-can-miss-a-degraded-write-just-after-a-link-turns-very-slow). The simulator's excuse counts a link's first round trip from when it slowed, even in a cut. We left that as strict as it was.
 
-The next 8,500, from 200,000 on, found two more, and a cluster that stayed slow and never settled (3000000200413, not traced).
+The next 10,000, from 200,000 on, found two more, and a cluster that stayed slow and never settled (3000000200413, not traced).
 
 **4500000200008: an add drops a deadline that has seen it.** The add was confirmed just after an old deadline, so its review began a new cart, and dropped the deadlines of the one that it took to be empty. But another client had read the line meanwhile, and given it a deadline. The review now spares those that name the write's own lines.
 
