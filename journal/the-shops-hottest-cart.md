@@ -45,7 +45,7 @@ We take the rejoin at 1,000 for noise, since every node's share of its core rose
 ## What failed
 
 **A renewal's flag in its first round.** On the small side every renewal takes a second round, only to flag itself: 13,000 of 16,700 amendments. Sent with the delta, the flag saved all of those. But renewals then saved 80 addenda in one cut, where there had been under 9, and each leaves a dead run in its row for good. Leaving a renewal's own flag out of its review did not help.
-It was taken out. We did not check that this, and not the change to convoys, had made the addenda.
+It is in `7917986b`, and was taken out. We did not check that this, and not the change to convoys, had made the addenda.
 
 ## What is left
 
