@@ -13,7 +13,7 @@ The cart's home admits its writes together every 8 ms. While the owners are late
 ## The problem
 
 5,000 writes and 5,000 reads a second to one cart, through 90 real nodes, took 0.95 to 0.98 of each owner's core. The profile was flat, with a third in the kernel. No entry had enough requests to batch, so each owner
-sent a row of 3.7 KB to 3,300 questions a second, and made 640 commits. On 600 real nodes the owners were at 100%, with 17 packets a request.
+sent a row of 3.7 KB to 3,300 questions a second, and made 640 commits. On 600 real nodes at level 12 the owners were at 100%, with 17 packets a request.
 
 Two loops then make it worse. Slow reads make old contexts, those make more concurrent sets, and so a longer row, which each entry is sent twice. That loop's gain grows with the entries.
 And each entry that waits probes, alarms and tries the same five nodes, and in the end takes its write elsewhere, which adds an actor or a holder.
@@ -57,13 +57,14 @@ The simulated storm stops the owners for 0.8 s of each second, for 15 s, under 1
 | Relays are on different machines, and kept through 150 ms of lateness | | 1.5 in the stalls, and 2.6 as they end |
 | While any owner is unsteady: no alarm, and no home beyond the stand-ins | | **1.8; at rest with 1,530 bytes**; 2,543 unanswered in 5 s |
 
-The last rule took a cart whose owners were swamped for 40 s from 15 actors to 9, at 30 nodes. With relays alone, 54 real nodes had taken one to 169 actors in an outage under overload. That run was not repeated here.
+The last rule took a cart whose owners were swamped for 40 s from 15 actors to 9, at 30 nodes. At level 12, with none of these rules, 54 real nodes had taken one to 169 actors in an outage under overload.
 
 ## Wrong guesses
 
 - That relays would end the storm. They moved it: an entry probed its relay every 50 ms while it waited.
+- That the pauses could go by the node's usual clock. That [runs slow](saturated-clusters.md) in an overload, so 8 ms became up to a second.
 - That hot writes can be kept with their owners whenever those answer. One whose offers alone were lost then missed its 2 s. So each rule needs some sign that the owners are late.
-- That long contexts at 600 nodes were the store's. One was a wish list of 200 lines. In another, clears with old contexts had left 98 lines, which were truly concurrent.
+- That long contexts in large runs were the store's. One was a wish list of 200 lines. In another, clears with old contexts had left 98 lines, which were truly concurrent.
 
 ## What it costs
 
@@ -74,4 +75,5 @@ A crowded cart's read waits up to 10 ms more, and its write about 12. In the sim
 - **A write still costs its home two packets each way, and their acknowledgements.** That is most of the 0.6 of a core. The third option above is next.
 - While 600 nodes wait for owners that limp, the hot cart's requests take over 5 s, and other carts' p99 goes from 21 to about 170 ms.
 - **Edits whose contexts cross a cut grow a cart**, by a run each: 600 bytes a second at 3,000 writes. An edit repeats only its own line's removals, so the side that saves it has gaps between them. With contexts from its own side, a row stayed the same through 32 s.
+- With 120 real nodes and their clients on four cores, this load stopped altogether, and so did a preload of other carts. No answer was wrong. That was not traced.
 - Offers with idempotency keys are still never voided, and each lane that is wholly dead still costs a context a run.
