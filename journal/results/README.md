@@ -50,7 +50,7 @@ order. No stock Redis client can do that, and it flattered latency under packet 
 | 600 nodes on 102 machines, through a 20-minute cut, with replies in order | Nothing lost; **0.06% refused**, read p99 **3.6 s**, and the two hottest carts **stalled** | `03270f7` | [Fleet](fleet.md#the-long-run) |
 | Every kind of fault on real processes, over HTTP | No anomaly in 385,000 operations | `bc8e6d5` | [Report](faults.md) |
 
-[What each feature costs](features.md) has one run of every kind of request.
+[Other workloads through a cut](other-workloads.md) has idempotency keys, HTTP, a shop's own commands and a higher rate. [What each feature costs](features.md) has one run of every kind of request.
 
 ## Not measured
 
