@@ -232,6 +232,7 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [Reads pass over holders whose disks have failed](reads-pass-over-failed-holders.md): a holder names who else got its writes.
 - [A read passes over holders behind a full link](reads-pass-over-far-holders.md): one slow answer earns a wait.
 - [Ending one attempt's deadline ended the other's renewal](twin-deadlines-end-a-renewal.md): a cart that was renewed in time was lost, after one keyed write went through both sides of a split.
+- [Two checkouts in one data center both get the cart as a cut begins](two-checkouts-as-a-cut-begins.md) (open).
 
 ## Hangs, crashes and refusals
 
