@@ -52,10 +52,10 @@ Its replicas had shown it the flag, and a deadline whose lines had all ended. It
 
 **4000000100735: a read misses a degraded write, 2.4 s after a heal.** The link had turned very slow during the cut, and was full too. Its first packet came back after the read had begun, so this is [forced](../../docs/impossible.md#a-read-can-miss-a-degraded-write-just-after-a-link-turns-very-slow). The simulator's excuse counts a link's first round trip from when it slowed, even in a cut. We left that as strict as it was.
 
-The next 10,000, from 200,000 on, found two more, and a cluster that stayed slow and never settled (3000000200413, not traced).
+The next 10,000, from 200,000 on, found three more, of which [one is open](signs-cover-a-gap.md), and a cluster that stayed slow and never settled (3000000200413, not traced).
 
 **4500000200008: an add drops a deadline that has seen it.** The add was confirmed just after an old deadline, so its review began a new cart, and dropped the deadlines of the one that it took to be empty. But another client had read the line meanwhile, and given it a deadline. The review now spares those that name the write's own lines.
 
 **400000200796: an edit misses a retry, after a removal with `w=1`.** The context that a removal returns kept the receipts of what it had ended only if it was degraded. One that asks for a single node is not, and may be just as far from most owners. An edit with that context then left the add's other attempt on the far side of a cut, until the heal. Such a context now keeps them too.
 
-After those fixes 1,000 more, from 300,000 on, found only late writes. That is too few to give a rate: before them, about one seed in 3,000 broke a promise of contents.
+After those fixes 1,000 more, from 300,000 on, found only late writes. That is too few to give a rate: before them, about one seed in 2,500 broke a promise of contents.

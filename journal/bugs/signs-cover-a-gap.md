@@ -1,0 +1,16 @@
+---
+topic: Wrong answers
+summary: "no deadline can list them, so each later one is void."
+---
+
+# A flag and a drop that cover a gap stop a cart from expiring
+
+*2027-01-10. Status: open.*
+
+**How it showed.** Seed 4500000201292 at `edf60a0d`. A deadline was saved on a quorum, from a read that had seen everything, and took no line.
+
+**Cause.** A [sign](../flags-and-drops.md) runs from the start of its dot's lane. A deadline lists only signs whose every dot its read has seen, since one on an unseen dot may stand for a write that is yet to come. Here a degraded deadline had dot 2 of a lane whose first two dots never reached the row. It flagged itself, and a later renewal left a drop on it. No deadline can list either while the gap lasts, so each is void. The gap was still there at the end of the run.
+
+**A fix, on paper.** A sign would have to say where it begins, or a deadline would list the dots that it has not seen beside the sign, and be shaken only if one of those turns up. The first costs a run for each gap. Neither was built.
+
+**To show it,** give a row one dead dot with a flag and a drop, then a line, and then a deadline. The line expires if that dot is the first of its lane, and stays if it is the third. That was run as a unit test, which is not in the suite.
