@@ -3,7 +3,8 @@
 //! An attempt saves a [bid](Ballot) for the lines on a majority of the owners, and reads the cart back from a majority. It then does the
 //! same with a verdict. If that still leads it records its answer, and only then do the lines leave the cart. It keeps the cart's turn
 //! from its bid to its answer, unless it has to wait. One that has been outbid waits for the other attempt, and then bids again.
-//! One that cannot reach a majority records its answer at once, and says that it is degraded.
+//! One that cannot reach a majority records its answer at once, and says that it is degraded. Its hold may have lapsed by then, so unless
+//! it has a verdict that answer takes a new turn, and lacks what another checkout has got meanwhile.
 //!
 //! A merge too saves its claim on a majority and reads back, so of any two at least one sees the other. A merge passes over what a bid
 //! reserves. A checkout that sees a **rival** for one of its lines **cedes** the line, unless the rival gives way: its verdict lacks it.
@@ -95,6 +96,8 @@ enum Step {
 #[derive(Default)]
 struct Contest {
     lost: BTreeSet<Field>,
+    /// Another checkout's verdict or answer has these.
+    sold: BTreeSet<Field>,
     /// Their rivals may yet give way.
     open: BTreeSet<Field>,
     /// The checkouts among those rivals.
@@ -330,7 +333,10 @@ impl Checkout {
                     self.save(door, &found, record, progress).await?
                 }
                 Step::Answer { is_in_doubt } => {
-                    let lines = self.answer(door, &found, standing, progress).await?;
+                    let lines = match standing.is_decided {
+                        true => self.answer(door, &found, standing, progress).await?,
+                        false => self.answer_in_turn(door, &mut found, progress).await?,
+                    };
                     found.degraded = is_in_doubt || progress.is_inexact;
                     found.decoded = lines.into();
                     return Ok(progress.outcome(found, permit));
@@ -378,15 +384,63 @@ impl Checkout {
         Standing { lines, records, .. }: Standing,
         progress: &mut Progress,
     ) -> Result<Row, D::Failure> {
+        let write = self.answering(door, found, &lines, records);
+        let saved = progress.holds.write(door, write).await?;
+        progress.note(door, &saved, &self.request);
+        Ok(lines)
+    }
+
+    /// The same for an attempt that can get no verdict. If it can get no turn either, it goes by what it has `found` last.
+    async fn answer_in_turn<D: Door>(
+        &self,
+        door: &D,
+        found: &mut Found,
+        progress: &mut Progress,
+    ) -> Result<Row, D::Failure> {
+        let mut times_overtaken = 0;
+        loop {
+            let stored = found.moment.with_takings(&found.decoded);
+            let mut standing =
+                Taking::standing(stored, &self.request).ok_or(Refusal::Unavailable)?;
+            if !standing.is_decided {
+                standing.lines =
+                    without_lines(&standing.lines, &self.contest(stored, &standing).sold);
+            }
+            let turn = found.basis.clone().zip(InTurn::insisting(times_overtaken));
+            let Some((basis, told)) = turn else {
+                return self.answer(door, found, standing, progress).await;
+            };
+            let write = Write {
+                turn: Some(InTurn {
+                    job: progress.attempt,
+                    times_overtaken: told,
+                    basis,
+                }),
+                ..self.answering(door, found, &standing.lines, standing.records)
+            };
+            match door.call(Request::Write(write.into())).await {
+                Some(Reply::Found(newer)) => *found = *newer,
+                Some(Reply::Saved(saved)) => {
+                    progress.note(door, &saved, &self.request);
+                    return Ok(standing.lines);
+                }
+                Some(Reply::Refused(refusal @ Refusal::Unconfirmed { .. })) => {
+                    return Err(refusal.into());
+                }
+                _ => found.basis = None,
+            }
+            times_overtaken += 1;
+        }
+    }
+
+    /// The write that records an answer.
+    fn answering(&self, door: &impl Door, found: &Found, lines: &Row, records: Change) -> Write {
         let (stored, now) = (
             found.moment.with_takings(&found.decoded),
             time_of(found, door.timestamp()),
         );
-        let answer = Taking::adding(stored, &self.request, None, &lines, now);
-        let write = self.removal(found, &lines, [records].into_iter().chain(answer).collect());
-        let saved = progress.holds.write(door, write).await?;
-        progress.note(door, &saved, &self.request);
-        Ok(lines)
+        let answer = Taking::adding(stored, &self.request, None, lines, now);
+        self.removal(found, lines, [records].into_iter().chain(answer).collect())
     }
 
     async fn read_back<D: Door>(
@@ -396,6 +450,7 @@ impl Checkout {
     ) -> Result<(Found, D::Permit), D::Failure> {
         let read = Read {
             r: Some(majority(door)),
+            is_for_edit: true,
             evidence: Evidence::Clocks,
             after: progress.token.clone(),
             ..Read::of(self.read.key.clone())
@@ -494,7 +549,8 @@ impl Checkout {
             ..Contest::default()
         };
         for rival in Taking::rivals(cart, &self.request) {
-            contest.is_shared |= !among(&rival.answered).is_empty();
+            contest.sold.extend(among(&rival.answered));
+            contest.is_shared |= !contest.sold.is_empty();
             let shared = among(&rival.held);
             if !rival.has_answer && rival.held.without(&standing.bid_for) != rival.held {
                 contest.unanswered.push(*rival.request);

@@ -117,6 +117,33 @@ fn schedules(most: [usize; 3]) -> Vec<[usize; 3]> {
     Vec::from_iter(pairs.flat_map(|(i, j)| third.clone().map(move |k| [i, j, k])))
 }
 
+/// The first has bid when its data center is cut off, and its hold lapses while it waits to find that out.
+#[test]
+fn two_checkouts_in_one_data_center_get_one_cart_between_them_as_it_is_cut_off() {
+    let mut shop = Shop::open();
+    let host = shop.hosts[0];
+    let [one, other] = crate::neighbours(&shop.cluster, host);
+    for schedule in schedules([2, 5, 3]).into_iter().filter(|it| it[0] == 0) {
+        for orders in [[1, 2], [2, 1]] {
+            let [key, _] = shop.carts();
+            let [first, second] = orders.map(|it| Checkout::of_all(Read::of(cart(&key)), [it; 16]));
+            let (random, cluster) = (shop.races << 40, &RefCell::new(&mut shop.cluster));
+            let doors = [host, one].map(|it| Door::new(cluster, it));
+            let mut first = Errand::new(first.run(&doors[0], random));
+            first.advance(2);
+            cluster.borrow_mut().isolate(&[host, one, other]);
+            first.advance(1);
+            cluster.borrow_mut().run_for(seconds(1));
+            let second = Errand::new(second.run(&doors[1], random + 1));
+            let (first, second) = race(first, second, schedule);
+            let sold = [first, second].map(|it| it.found.decoded.quantity(b"mug"));
+            assert_eq!(sold[0] + sold[1], 4, "{schedule:?} sold {sold:?}");
+            crate::renewals::heal(&mut shop.cluster);
+            assert_eq!(shop.shown(&key), "");
+        }
+    }
+}
+
 #[test]
 fn a_checkout_gets_no_line_that_a_merge_is_moving() {
     [false, true].into_iter().for_each(race_with_a_merge);
