@@ -233,7 +233,7 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [A read passes over holders behind a full link](reads-pass-over-far-holders.md): one slow answer earns a wait.
 - [A flag and a drop that cover a gap stop a cart from expiring](signs-cover-a-gap.md) (open): no deadline can list them, so each later one is void.
 - [Ending one attempt's deadline ended the other's renewal](twin-deadlines-end-a-renewal.md): a cart that was renewed in time was lost, after one keyed write went through both sides of a split.
-- [Two checkouts in one data center both get the cart as a cut begins](two-checkouts-as-a-cut-begins.md) (open).
+- [Two checkouts in one data center both get the cart as a cut begins](two-checkouts-as-a-cut-begins.md).
 
 ## Hangs, crashes and refusals
 

@@ -4,7 +4,7 @@ topic: Wrong answers
 
 # Two checkouts in one data center both get the cart as a cut begins
 
-*2027-01-10. Status: open.*
+*2027-01-10. Status: fixed.*
 
 **Found by** independent testing by a model.
 
@@ -19,8 +19,10 @@ We then sent 300 pairs through the east, spread over the half second around its 
 
 Every such answer said `degraded`, and both had the same id for the line. No line was lost.
 
-**Cause.** Inferred, and not traced. In 0.3.0 a `take` was one write in its turn. [Since](../exclusive-checkouts.md) it is several, under one hold. One that is under way waits 1.7 s for the far owners to fall silent, so the hold lapses and the rival goes on.
+**Cause.** In 0.3.0 a `take` was one write in its turn. [Since](../exclusive-checkouts.md) it is several, under one hold. One that is under way waits 1.7 s for the far owners to fall silent, so the hold lapses and the rival goes on. Each then finds that it can get no majority, and answered with all that it had bid for, out of turn.
 
-**Why it is open.** It was found after the last change to the code. We first took it for a stated exception, since the manual lets a `degraded` checkout sell a line twice. But 0.3.0 promised more within one data center, and kept that.
+**Fix.** Such an answer is an edit in a new turn, and lacks the lines that another checkout's verdict or answer has by then. Ceding by the order of the requests would not do: a slow read back can miss the rival's bid, while the rival sorts first. A longer hold would keep every write to the cart waiting.
 
-**Test.** None is expected to fail. The recorder's mode above finds it in some runs.
+**Wrong guess.** We first took it for a stated exception, since the manual lets a `degraded` checkout sell a line twice. But 0.3.0 promised more within one data center, and kept that.
+
+**Test.** `two_checkouts_in_one_data_center_get_one_cart_between_them_as_it_is_cut_off`.
