@@ -7,7 +7,7 @@ summary: "It found a loss by twin deadlines, which is fixed, and two checkouts t
 
 *2027-01-10. Status: current.*
 
-**Result.** On `9ed00465`, 39 recorded runs found no lost write. The checks before them found two regressions from 0.3.0: [a lost cart](bugs/twin-deadlines-end-a-renewal.md), which is fixed, and [two checkouts that both win](bugs/two-checkouts-as-a-cut-begins.md), which is not.
+**Result.** On `9ed00465`, 39 recorded runs found no lost write. The checks before them found two regressions from 0.3.0: [a lost cart](bugs/twin-deadlines-end-a-renewal.md), which is fixed, and [two checkouts that both win](bugs/two-checkouts-as-a-cut-begins.md), which was fixed after these runs.
 A model that wrote none of the store's code made the checks. The machine's load was 50 to 380 on 32 cores, so they say little about time.
 
 ## What ran

@@ -13,4 +13,4 @@ summary: "no deadline can list them, so each later one is void."
 
 **A fix, on paper.** A sign would have to say where it begins, or a deadline would list the dots that it has not seen beside the sign, and be shaken only if one of those turns up. The first costs a run for each gap. Neither was built.
 
-**To show it,** give a row one dead dot with a flag and a drop, then a line, and then a deadline. The line expires if that dot is the first of its lane, and stays if it is the third. That was run as a unit test, which is not in the suite.
+**To show it,** give a row one dead dot with a flag and a drop, then a line, and then a deadline. The line expires if that dot is the first of its lane, and stays if it is the third. `a_deadline_holds_although_an_earlier_ones_signs_cover_a_gap` does that, and is expected to fail.

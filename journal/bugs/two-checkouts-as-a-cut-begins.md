@@ -16,6 +16,7 @@ We then sent 300 pairs through the east, spread over the half second around its 
 | 0.3.0 | 0 | 0 |
 | `a22afc2c` | 47 | 144 |
 | `9ed00465` | 54 | 151 |
+| With the fix | 0 | 50 |
 
 Every such answer said `degraded`, and both had the same id for the line. No line was lost.
 

@@ -794,3 +794,22 @@ fn a_delete_that_finds_nothing_leaves_a_deadline_that_it_could_not_see() {
     assert_eq!(get(&far, 10).as_deref(), Some("admin"));
     assert_eq!(get(&far, 11), None);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// A sign is on every earlier dot of its lane too. No deadline may list one that is on a dot which its read has not seen.
+    #[test]
+    #[should_panic = "the cart has lost its deadline"]
+    fn a_deadline_holds_although_an_earlier_ones_signs_cover_a_gap() {
+        for start in [0, 2] {
+            let (lane, end) = (cartwheel_causal::Lane(1 << 40), start + 1);
+            let dropped = Row::killing([cartwheel_causal::Span { lane, start, end }]);
+            let signs = Sign::Flag.on(&dropped).merge(&Sign::Drop.on(&dropped));
+            let cart = add_line(&dropped.merge(&signs), 1, "mug");
+            let has_expired = items(&expire(&cart, 2, 10), 11).is_empty();
+            assert!(has_expired || start > 0);
+            assert!(has_expired, "the cart has lost its deadline");
+        }
+    }
+}
