@@ -245,4 +245,4 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [Where an unmodified shop's slow writes come from](the-shops-hottest-cart.md): edits no longer starve a cart's adds, and few take a third round. The hottest cart's line is still the limit.
 - [A read waits less for turns, repeats and the processor](waits-of-a-read.md): shorter turns, sooner repeats and short time slices, at the price of idle CPU.
 - [What stands between the main job and its limit](what-stands-in-the-way.md): a healthy node holds 23,000 operations a second. A heal's first seconds, cache misses and hot carts keep an outage far below that.
-- [Where the time goes at full size](where-the-time-goes.md): 600 nodes answer 5.5 million requests a second. The tail is the owners of hot carts, on machines that their hosts rob.
+- [Where the time goes at full size](where-the-time-goes.md): 600 nodes answer 5.7 million requests a second, and the owners of hot carts are the tail. An outage with a hot cart through every node stopped them.

@@ -1,6 +1,6 @@
 ---
 topic: Speed and scale
-summary: "600 nodes answer 5.5 million requests a second. The tail is the owners of hot carts, on machines that their hosts rob."
+summary: "600 nodes answer 5.7 million requests a second, and the owners of hot carts are the tail. An outage with a hot cart through every node stopped them."
 ---
 
 # Where the time goes at full size
@@ -8,6 +8,7 @@ summary: "600 nodes answer 5.5 million requests a second. The tail is the owners
 *2027-01-10. Status: current.*
 
 **Finding.** The typical node is not the limit. The tail is made by the few nodes that own a hot cart, and by machines that lose half their time to the host. A node that is both falls behind, its cart's replies grow, and it stays behind.
+**The target's own run failed**: [three minutes into the outage the large side stopped](#the-long-run-failed). Without the hot cart that goes through every node, [a four-minute outage was carried](#the-second-table), at a third of the target's rate.
 
 ## The questions, written before any machine was borrowed
 
@@ -18,6 +19,8 @@ summary: "600 nodes answer 5.5 million requests a second. The tail is the owners
 3. **Does the highest rate that they carry hold through a 20-minute outage, with a hot cart and churn, and how soon do the replicas agree?**
 
 ## The first table
+
+**By mistake these nodes, the sixty and the rehearsal's all spoke level 12**, and so had no relays, outlines or patches. A trial had left its note of a founding beside the cluster file, so they took themselves for an old cluster's wiped nodes.
 
 600 nodes of `a22afc2c`, each pinned to a core, five to each of 120 eight-core virtual machines. Three sites had round trips of 12, 20 and 28 ms, 2 ms of jitter and 0.1% loss. Twenty-five more machines sent the load.
 **It has the full number of nodes, but the full rate was not carried, so the outage ran at 2.4 million a second, for 60 s.** There were 10 million carts, and 5 million at the full rate, where the target has 80 million.
@@ -73,8 +76,8 @@ The loop never waits for the disk, and a sync takes about a hundredth of a write
 
 ## Two causes, traced
 
-**Founding.** Each node spent 27 s of CPU, and its loop stopped for up to a second at a time. A founder that is no seed waits for anybody, and each new ring asked, for each of 16,384 partitions, whether each waiting member was held up by it.
-Owners that no waiting member names are all alike, so the answer is now worked out once for them. At 120 nodes on a busy machine a node's CPU fell from 3.9 s to 1.5, in one run each, although the second build was the less optimised.
+**Founding.** Each node spent 27 s of CPU, and its loop stopped for up to a second at a time. A node that is not sure that the cluster is new waits for anybody, as hundreds of joiners would, and each new ring asked, for each of 16,384 partitions, whether each waiting member was held up by it.
+Owners that no waiting member names are all alike, so the answer is now worked out once for them. At 120 nodes on a busy machine a node's CPU fell from 3.9 s to 1.5, in one run each, although the second build was the less optimised. On the machines 600 then took 26 s, where they had taken 68. A cluster that is truly new never paid this.
 
 **What a hot cart is made of when its owner is behind.** We guessed at the issuers that clients' failovers bring. It had six. But this cart of seven lines had 98, and a context of 3.3 KB.
 After each clear the workload adds new items, and a clear with an old context must leave those. So the lines grow with the delay, the replies with the lines, and the delay with the replies. Those adds are truly concurrent, and we left the workload as it is.
@@ -92,6 +95,7 @@ With one connection from a thread, a hot cart's owner was 10 s behind in a cut a
 ## Wrong guesses, and waste
 
 - That the hosts would take no more from 146 machines than from 17, and that what they took would follow our load. They took as much at 2.4 million as at 7.
+- That the clusters spoke level 13. The samples had the level all along, but we printed only figures that changed.
 - That hints were not draining after a heal. We had copied the servers' samples before the run ended.
 - Three times the preload ended after the agreed start, and the generators quit. They can now be told the start afterwards, with `--start-file`. Once it was because copying a changed file to 146 machines took 35 s. That cost 50 core-hours, of the 304 that the 600 nodes took.
 - The recorder flagged 28 refusals here, and 109 at sixty nodes, of adds to a field that held text. They were right: the checker excused that only in a write of one add.
@@ -105,3 +109,64 @@ Nothing was wrong, and all 3.6 million carts were right at the end. **But the cl
 
 The hot cart was the cause that the profiles show. Its context stayed under 3 KB for four minutes, and was 8 KB at the heal and 14 KB at the end. Its row had 44 KB and 169 issuers, from 59 nodes.
 A node asked 1,500 holders a second, and nodes that did not own the cart spent 24% of their time decoding rows. Repair was at its floor, so the holders stayed. Joiners also made some machines run eight nodes, whose loops were queued for up to 40% of the time. We did not run the parts alone.
+
+## The second table
+
+600 nodes of `600a53fd`, built with a recorded profile, at level 13. Six ran on each of 102 servers, with the same links, and 20 six-core machines sent the load. Two nodes joined and one left, two minutes apart, from a minute into the cut.
+**The rate is 2.4 million a second on 20 million carts, the outage lasts four minutes, and there is no hot cart through every node.** The full rate ran for 10 s, on another cluster with 5 million carts. Limits and shares are counted as above.
+
+| | Founding | Loading | Healthy, 7 million offered | Healthy, 2.4 million | The west cut off | Rejoin |
+|---|--:|--:|--:|--:|--:|--:|
+| **It took** | 38 s | 21 s | 5.7 million a second | 57 s, for 30 s of load | 434 s, for 240 s | over 210 s to agree ¹ |
+| **The limit** | 0.3 s | 2.3 s | 128 million a second | 30.0 s | 240.0 s | 17 s, for 4.3 GB |
+| Servers finished, s | 33 / 37 / 38 | 10 / 20 / 20 ² | | | | under half had |
+| Load generators had all their answers, s | | | under half did | 31 / 55 / 57 | 241 / 416 / 434 | 178 / never / never, for 170 s of load |
+| Reads: typical / slowest 1% (limit 14 ms) | | | 137 ms / 18 s | 50 ms / 15 s | 35 ms / 117 s | 61 ms / 96 s |
+| Writes: the same (limit 15 ms) | | | 186 ms / 17 s | 81 ms / 10 s | 67 ms / 112 s | 78 ms / 95 s |
+| A node's core: **computing** | 4% | 15% | 35% | 24% | 27% | 31% |
+| **sending** and receiving | 1% | 3% | 7% | 6% | 6% | 6% |
+| working for the **disk** | 0% | 2% | 3% | 3% | 3% | 3% |
+| **waiting**, in all | 94% | 80% | 54% | 68% | 64% | 59% |
+| The host took, of a machine's time | 3 / 22 / 46% | 4 / 16 / 36% | 20 / 48 / 57% | 20 / 51 / 68% | 15 / 32 / 63% | 12 / 35 / 52% |
+| A node's loop was queued for its core | 1% | 3% | 9% | 7% | 6% | 8% |
+| Cores busy: median / 90% / busiest node | 6 / 7 / 15% | 20 / 26 / 37% | 46 / 59 / 81% | 31 / 41 / 73% | 34 / 45 / 84% | 39 / 51 / 88% |
+| A node's requests a second, thousands: the same | | | 9.2 / 13.5 / 30.1 | 3.3 / 5.4 / 23.7 | 3.3 / 5.4 / 23.6 | 3.3 / 5.3 / 20.5 |
+| CPU for a request (limit 4.7 µs) | | 139 µs a cart | 48 µs | 82 µs | 91 µs | 105 µs |
+| Packets and bytes between nodes, for a request | | 1.1, 1,086 | 0.25, 224 | 0.46, 273 | 0.40, 217 | 0.62, 391 |
+| The median node's mean read, where the host took under 5% / over 30% | | | 29 / 113 ms | 19 / 46 ms | 16 / 30 ms | 34 / 100 ms |
+| Reads over 50 ms inside the nodes: the same | | | 12 / 70% | 1 / 34% | 1 / 22% | 25 / 56% |
+| **Why the last were last** | The last had 46% taken; the others waited | None stood out | Slower machines: 47 to 54% taken | More work on slower machines: 7,700 to 12,400 requests, 18 to 55% taken | More work: 4,800 to 9,100 requests, 16 to 31% taken | A joiner, whose reads took 19 s while it moved in; then more work |
+
+¹ Of 22.8 million hints, 88% had gone after 60 s, and 99.4% after 170 s, when the load ended. The joins and the leave, which had waited for the heal, were still moving rows. ² Sampled every 10 s.
+
+![The run of the second table](results/600-nodes.svg)
+
+Of 1.06 billion answers none was wrong or refused, and all 20 million carts were right at the end. **1.8% of the requests were never answered**, all from 7 of the 20 generators. The largest context was 34 KB.
+The recorder's 60,581 saved writes showed no anomaly. Our first check of them did not wait for the cluster to settle, and found three keys behind on the joiner that was still moving in. They agreed half a minute later.
+
+A request costs a third less than in the first table, by the build and the level together. That raised the most that is answered only from 5.5 to 5.7 million, with the median core 46% busy. So CPU is not what holds these machines back: it is the hot carts' owners, and the hosts.
+
+## The long run failed
+
+It was to be 2.4 million a second through a 20-minute outage, with a join or a leave every two minutes, and one cart taking 5,000 writes and 5,000 reads a second through every node. The build and the machines were the second table's.
+
+| Run | What happened |
+|---|---|
+| Level 12, 80 million carts, the hot cart from before the cut | Its owners took 5 s to answer while all was healthy. 25 s into the cut a tenth of the load was answered, and the cut-off side's nodes each asked 3,400 holders a second. We ended it after three minutes |
+| Level 13, 40 million carts, the hot cart from 130 s into the cut | All was carried for 170 s of the outage, 40 s of them with the hot cart. **Then the large side stopped**, and within a minute about 1% of the load was answered |
+
+On the large side, in ten seconds, a node's late peers went from 6 to 58, the writes that left their homes from 2 to 31 a second, and the holders asked from 8 to 450 a second. Over the whole cluster, the partitions that a node held rose from 160 to 2,350 in 80 s. Merging and decoding rows then took a quarter of the time.
+It is [the loop that we had met before](saturated-clusters.md): lateness makes holders, and holders make reads dear. Just before, two nodes that seem to be the hot cart's owners took a second to answer, on machines that lost 30% to their hosts. A leave began 10 s after the start of it.
+We did not find which of them set it off, or whether the network did. The second table's run, which lacked the hot cart, did not do this.
+
+**It did not recover.** Not in the minute after the hot cart's load was stopped, and not in 25 s with no load but the recorder's. Killing and restarting both sites made them idle, but the holders were on disk, and a new load with no hot cart stopped them again within 15 s.
+
+That new load also showed a flaw in `--by-owner`. Three shards reported 48,000 reads of doubled lines. Their examples lay in the same partitions, which only one shard should have had, so one had been given another list of slots and filled the others' carts too. Start the shards on a settled cluster.
+
+## What was not run, and what stands in the way
+
+- **Never run:** the full rate through an outage, an outage of over four minutes with its rejoin, 80 million carts through a rejoin, and 50 GB a node. No figure here says that replicas agree within ten minutes of a 20-minute outage.
+- **Only extrapolated:** at 48 µs a request, 7 million take 340 of the 600 cores.
+- **Holders that spread under lateness** turn a slow moment in an outage into a stop that outlasts its cause. That comes first.
+- **A cart at the cap needs most of a core by itself**, and has no slack for a slow machine or a rejoin. Its owner cannot share that work.
+- **These machines.** With 15 to 20% of the median one's time taken, they cannot show a p99 of 50 ms.
