@@ -220,7 +220,7 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [What a holder costs does not grow with how much it holds, or with how many others do](crowds-of-holders.md): a state sends each list of partitions once, and a read no longer takes the cube of its holders.
 - [What a search of features in every mode found](features-in-every-mode.md) (fixed): a clock that had jumped, two wrong words of the feed, and two races of checkouts.
 - [Tests that ask for less at level 13](looser-tests-at-level-13.md) (open).
-- [The promises, checked at level 13](promise-check-at-level-13.md): It found a loss by twin deadlines, which is fixed, and two checkouts that both win as a cut begins, which is open.
+- [The promises, checked at level 13](promise-check-at-level-13.md): It found a loss by twin deadlines, which is fixed, and two checkouts that both win as a cut begins, which is fixed too.
 - [The journal's words](words.md).
 
 ## Speed and scale

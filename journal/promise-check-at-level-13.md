@@ -1,6 +1,6 @@
 ---
 topic: Testing
-summary: "It found a loss by twin deadlines, which is fixed, and two checkouts that both win as a cut begins, which is open."
+summary: "It found a loss by twin deadlines, which is fixed, and two checkouts that both win as a cut begins, which is fixed too."
 ---
 
 # The promises, checked at level 13
@@ -40,7 +40,7 @@ The numbers are those of [the list](../testing/recorder/promise-list.md), whose 
 | Retries: D29 to D31, D68, D81 | Held |
 | An add's answer: D32, D39 | Four nils with owners in reach, which are known issues. The story `replies` was not run |
 | Expiry: D40 to D42, D78, D79, D89 | Held. So did 56 variants of the lost cart |
-| Turns, merges and checkouts: D46, D72, D77, D86 to D88 | **D77 is broken** as a cut begins. The search of features also found two lines with two ids, which is a stated limit, and one turn lost as the ring changed, which the metric counted and we did not trace |
+| Turns, merges and checkouts: D46, D72, D77, D86 to D88 | **D77 was broken** as a cut begins, until `28ed0c63`. The search of features also found two lines with two ids, which is a stated limit, and one turn lost as the ring changed, which the metric counted and we did not trace |
 | Members, data centers and upgrades: D35 to D37, D69 to D71, D82, D83 | Held, but for one read that was refused after several faults |
 | Listings, copies and the feed: D45, D47, D48, D85 | Held |
 | D3, D28, D49, D54, D55, D58, D61, D63, D65 | Not run. They held on `00a26a8d` |
@@ -63,8 +63,19 @@ The numbers are those of [the list](../testing/recorder/promise-list.md), whose 
 
 The stories `witnesses` and `replies` failed on `00a26a8d` as they always have, for stated limits. `halves` now excuses what the manual allows a degraded read.
 
+## After the fix of the checkouts
+
+`28ed0c63` changes only `errands/checkout.rs`. These ran on its author's build, which still had a switch for the old behaviour. The 39 runs and the upgrade were not repeated.
+
+| What | Result |
+|---|---|
+| 600 pairs of checkouts as their data center is cut off, 150 of them retried after the heal | One of each pair got the cart, and every retry got its first answer |
+| `testing/recorder/outages SEED turns`, three times | None wrong, in 2,186 checkouts |
+| Four searches of features, with 218,304 requests | No loss. Six lines had two ids, and one read was degraded by an edit with a degraded context. Both are stated limits |
+| 17 reproductions about checkouts and merges | All passed |
+
 ## Wrong guesses
 
 - That the lost cart came from both sides beginning a cart. Eight such variants lost nothing. It needed one keyed write through both sides.
 - That a stuck reader of the feed was starved. Its pages all took the same time, which starvation would not give.
-- That one doubled checkout in 462 was the manual's stated exception. It was, but we had not asked what the last release did. Only its second showing made us compare the two, too late for a fix.
+- That one doubled checkout in 462 was the manual's stated exception. It was, but we had not asked what the last release did. Only its second showing made us compare the two.
