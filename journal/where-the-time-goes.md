@@ -161,7 +161,10 @@ We did not find which of them set it off, or whether the network did. The second
 
 **It did not recover.** Not in the minute after the hot cart's load was stopped, and not in 25 s with no load but the recorder's. Killing and restarting both sites made them idle, but the holders were on disk, and a new load with no hot cart stopped them again within 15 s.
 
-That new load also showed a flaw in `--by-owner`. Three shards reported 48,000 reads of doubled lines. Their examples lay in the same partitions, which only one shard should have had, so one had been given another list of slots and filled the others' carts too. Start the shards on a settled cluster.
+**Nothing was lost.** We killed every node, healed the cut, and later started them on the same disks with no load. They had 55 million hints, and had settled when we looked, under five minutes later. All 40 million carts were then right at their first read, and no answer had been wrong or refused.
+The recorder's 46,832 saved writes were all kept, and their owners agreed. But 779 of its writes had no answer in 5 s. The hot cart, whose generator we had killed, was not audited, and nor was the run at level 12.
+
+The new load also showed a flaw in `--by-owner`, which is still there. Three of its twenty shards reported 230,507 wrong reads, with the audit, of doubled lines and of items that they had not added. The other seventeen had none. Their examples lay in the same partitions, which only one shard should have had, so we infer that one had been given another list of slots, and wrote the others' carts too. We did not keep those lists. Start the shards on a settled cluster.
 
 ## What was not run, and what stands in the way
 
