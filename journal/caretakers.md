@@ -11,7 +11,7 @@ A new owner that is ready to vote first [relieves](../crates/protocol/src/backgr
 
 ## The problem
 
-A previous owner lost its vote as the ring changed, and its successor got one after the copy. [Two moves of one partition](bugs/overlapping-moves-stop-reads.md) left one voter, for hours at the brief's size.
+A previous owner lost its vote as the ring changed, and its successor got one after the copy. [Two moves of one partition](bugs/overlapping-moves-stop-reads.md) left one voter, for hours at the target's size.
 
 ## Options
 

@@ -58,4 +58,6 @@ The next 10,000, from 200,000 on, found three more, of which [one is open](signs
 
 **400000200796: an edit misses a retry, after a removal with `w=1`.** The context that a removal returns kept the receipts of what it had ended only if it was degraded. One that asks for a single node is not, and may be just as far from most owners. An edit with that context then left the add's other attempt on the far side of a cut, until the heal. Such a context now keeps them too.
 
+Seed 3000007310108, from another search, had a line that outlived its deadline. We take it for the bug of 4500000200008, which `d443a5b0` fixed.
+
 After those fixes 1,000 more, from 300,000 on, found only late writes. That is too few to give a rate: before them, about one seed in 2,500 broke a promise of contents.
