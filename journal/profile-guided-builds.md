@@ -48,3 +48,5 @@ Another version of Rust or of Cartwheel fits none, and then the build is right a
 ## The cost
 
 A clean release build takes 6.4 minutes on 32 cores, where it took about 3.3, because the largest crates now use one core each. Tests and simulations are built as before.
+
+Cargo rebuilds every crate when the profile changes. But two checkouts with different profiles cannot share one `CARGO_TARGET_DIR`: the link then fails on conflicting summaries, until `cargo clean --release`.

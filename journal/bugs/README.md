@@ -344,6 +344,7 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [Values that replaced nothing grew a row without bound](values-pile-up.md): their number has a bound of its own.
 - [Concurrent and keyed writes passed the limit on a cart without bound](writes-pass-the-limit.md): issuers count what is on its way, and doubt has a ceiling.
 - [The changes that leavers passed on had no limit in bytes](leavers-changes-had-no-limit.md).
+- [A hot cart of ever-new items comes close to its limit, and its test can fail](hot-cart-test-has-no-margin.md) (open): on a starved machine its context is 3.0 to 4.3 KB, against a limit of 4,096 bytes.
 
 ## Tests and examples
 
