@@ -54,3 +54,17 @@ The older commit ran only the cut, for want of time. Each commit's load came fro
 - At 11,667 the cluster fell behind the load, and reads were still getting slower when the run ended, 39 s after the heal.
 
 We tried no rate under 1,500, and no kill at 11,667.
+
+## Release 0.4.0
+
+*2027-01-10.* These are all the runs of `0dfb1d66` that had ended, at 11,667 a node with seed 8467. They did not alternate with an older build. **One of them kept every limit.** None had a wrong, refused or unanswered request.
+
+| Machine | Fault | Worst read p99 | Worst write p99 | Wait, s | Read p99 in each 10 s |
+|---|---|--:|--:|--:|---|
+| Idle | Cut | **53** | 76 | 281 | 34 35 1606 45 51 52 44 42 53 43 38 37 |
+| Idle | Kill | **52** | 76 | 35 | 31 31 49 42 42 41 42 42 48 42 52 39 |
+| Idle | Cut | 42 | 61 | 15 | 30 30 1606 39 38 38 38 38 39 35 37 34 |
+| Another, with a busy host | Cut | **856** | **1,147** | about 110 | 66 68 1679 89 81 309 91 155 181 143 230 856 |
+| The same | Kill | **7,668** | **3,719** | about 380 | 232 225 4850 7668 5800 261 475 311 344 565 428 373 |
+
+On the second machine, a further cut had this series, and was stopped before its counts were read: 68 77 1630 76 112 84 108 76 233 166 270 107. Reads there were over 50 ms before any fault.
