@@ -7,8 +7,10 @@ use crate::WIRE_VERSION;
 pub enum Level {
     /// Release 0.3.0: wire version 12 and disk format 7.
     V12,
-    /// Wire version 13 and disk format 8.
+    /// Release 0.4.0: wire version 13 and disk format 8.
     V13,
+    /// Wire version 14 and disk format 9.
+    V14,
 }
 
 impl Level {
@@ -17,7 +19,8 @@ impl Level {
     pub const fn of_wire_version(version: u8) -> Self {
         match version {
             ..=12 => Self::V12,
-            13.. => Self::V13,
+            13 => Self::V13,
+            14.. => Self::V14,
         }
     }
 }

@@ -27,10 +27,10 @@ use crate::serve::{CopyNews, Item, Reply, Request, ToReplica, Word};
 use crate::steps::Steps;
 use crate::store::{Commit, Digest, Lens, Parcel, Print};
 
-pub const WIRE_VERSION: u8 = 13;
+pub const WIRE_VERSION: u8 = 14;
 /// The oldest [`WIRE_VERSION`] that this build speaks, as it does until an upgrade is finished. It must be that of
 /// the release before: see "Changing a message or a stored form" in `CONTRIBUTING.md`.
-pub const OLDEST_PEER_VERSION: u8 = 12;
+pub const OLDEST_PEER_VERSION: u8 = 13;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Message {

@@ -27,7 +27,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::files::{create_private, failed, list, rename, sync};
 
 /// This build's.
-pub const FORMATS: Formats = Formats { first: 7, last: 8 };
+pub const FORMATS: Formats = Formats { first: 8, last: 9 };
 /// The earliest that a node runs on. A directory is relabelled and not rewritten, so it may hold entries of each since. The engine's
 /// folder keeps the name that it has in this one.
 const EARLIEST_FORMAT: u8 = 4;

@@ -3,7 +3,7 @@
 //! A read sees three layers: the buffer that is filling, the one being flushed, and the tables.
 //! Each buffer has its own file of the log. If one fills before the last is flushed, commits wait.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::mem;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -25,7 +25,6 @@ use crate::tables::{MARK_KEY, Mark, Tables, give_way};
 /// A quiet node flushes a buffer this old, once it has this much log, and so stays small.
 const QUIET_FLUSH_AGE: Duration = Duration::from_secs(60);
 const QUIET_FLUSH_LOG_BYTES: usize = 1 << 20;
-const FIRST_FORMAT_WITH_PATCHES: u8 = 8;
 
 /// Memory is taken as it is needed, up to these bounds.
 #[derive(Debug, Clone)]
@@ -204,8 +203,7 @@ impl Engine {
         })
     }
 
-    /// `format` is the directory's.
-    pub fn commit(&self, batch: &Batch, format: u8) -> Result<(), DiskError> {
+    pub fn commit(&self, batch: &Batch) -> Result<(), DiskError> {
         let changes = batch.edits.iter().map(Change::from);
         let is_mark = |change| {
             matches!(
@@ -225,10 +223,7 @@ impl Engine {
             writer.flushed = flushed.clone()?;
         }
         let (flushed, start) = (writer.flushed, writer.log.bytes_since_switch());
-        let patches = match format >= FIRST_FORMAT_WITH_PATCHES {
-            true => self.layers.buffers.read().filling.patches(changes.clone()),
-            false => BTreeMap::new(),
-        };
+        let patches = self.layers.buffers.read().filling.patches(changes.clone());
         let logged = changes
             .clone()
             .enumerate()

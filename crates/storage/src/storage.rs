@@ -112,7 +112,7 @@ impl Storage {
     /// Writes a batch, atomically, and returns once it is synced. Keys must not be empty.
     pub fn commit(&self, batch: &Batch) -> Result<(), DiskError> {
         self.guarded(|open| {
-            open.engine.commit(batch, self.format())?;
+            open.engine.commit(batch)?;
             if (batch.edits.iter()).any(|it| !matches!(it, Edit::Put { .. })) {
                 open.has_deleted.store(true, Relaxed);
             }

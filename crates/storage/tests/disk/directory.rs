@@ -139,7 +139,7 @@ fn one_of_an_earlier_format_is_relabelled_by_its_own_node_only() {
     fs::write(node.dir.path().join("identity.partial"), "form").unwrap();
     let before = everything(&node.open()).unwrap();
     let label = fs::read_to_string(node.dir.path().join("identity")).unwrap();
-    assert!(label.starts_with("format 7\n"), "{label}");
+    assert!(label.starts_with("format 8\n"), "{label}");
     assert_eq!(before.len(), 25);
     assert_eq!(everything(&node.open()).unwrap(), before);
 }

@@ -18,8 +18,8 @@ fn put(version: u32) -> Edit {
 }
 
 #[test]
-fn only_the_newest_format_has_patches_and_a_restart_finds_every_one() {
-    for (format, is_small) in [(FORMATS.last, true), (7, false)] {
+fn every_format_that_is_written_has_patches_and_a_restart_finds_every_one() {
+    for format in FORMATS.first..=FORMATS.last {
         let mut node = Node::new();
         let storage = node.open();
         storage.raise_format(format).unwrap();
@@ -27,7 +27,7 @@ fn only_the_newest_format_has_patches_and_a_restart_finds_every_one() {
             let edits = vec![put(version)];
             node.commit(&storage, Batch { edits });
         }
-        assert_eq!(storage.stats().committed_bytes < 30 * PAGE, is_small);
+        assert!(storage.stats().committed_bytes < 30 * PAGE);
         drop(storage);
         assert_eq!(everything(&node.open()).unwrap(), node.expected);
     }
