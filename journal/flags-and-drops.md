@@ -33,7 +33,7 @@ Times are late less often, but let clocks decide what is lost. Only signs lose n
 
 - A degraded removal, edit or deadline takes one more round among the nodes in reach. Plain adds take none. Nor, [mostly](bugs/edits-saved-twice-in-a-cut.md), does an edit of a cart with no deadline.
 - Each kind of sign is one more run for each lane, of about three bytes, for good.
-- After a split [a line can stay until the next deadline is given](../docs/impossible.md#a-cart-from-which-both-sides-of-a-split-removed-lines-can-lose-its-deadline). One story that passed now fails, and is a known issue: the small side adds a pen and then removes the only older line.
+- After a split [a line can stay until the next deadline is given](../docs/known-issues.md#a-cart-from-which-both-sides-of-a-split-removed-lines-can-lose-its-deadline). One story that passed now fails, and is a known issue: the small side adds a pen and then removes the only older line.
   The merged row does not say which of the two came first, and in the other order the pen must stay.
 - A read saves a lapse for every hidden line that none names yet.
 - Release 0.2.0 takes a sign for a shadow, and then keeps lines that a merge should take back. So none is saved, and footings stay, until the upgrade is finished.

@@ -28,7 +28,7 @@ The middle run's CPU time is an upper bound, since a neighbour was also asking t
 **Fix.** The flags go with the first round if the entry is an owner, finds most owners silent, and has W prompt nodes. Otherwise the write goes round again as before.
 So does one that knows of a deadline, since its own flags would change what its review sees. A shop that sets a deadline with every write gains nothing.
 
-**Cost.** If the cut heals during that one round, a write that is not degraded has a flag. Like any flag, that [can cost a cart its deadline](../../docs/impossible.md#a-cart-from-which-both-sides-of-a-split-removed-lines-can-lose-its-deadline), and loses no line.
+**Cost.** If the cut heals during that one round, a write that is not degraded has a flag. Like any flag, that [can cost a cart its deadline](../../docs/known-issues.md#a-cart-from-which-both-sides-of-a-split-removed-lines-can-lose-its-deadline), and loses no line.
 
 **What failed.** The first version asked only whether most owners were silent. It also flagged a write that could not be saved until the heal, and was then full.
 

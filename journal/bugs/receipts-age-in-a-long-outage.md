@@ -18,6 +18,6 @@ A full disk at first aged as usual, to gain room. But it takes no new receipts, 
 Nodes that run on empty disks are heard, and independent testing by a model showed the item coming back after eight hours of that. Receipts now also age slowly while volumes are awaited, which is when W went together.
 To do so for every single disk that is replaced would cost that space for two days each time, since a disk that is only unmounted looks like one that is lost.
 
-**What is left:** [a longer absence](../../docs/impossible.md#a-retried-add-can-count-twice-after-two-days), or one disk that returns after three hours with the only copy of an attempt.
+**What is left:** [a longer absence](../../docs/known-issues.md#a-retried-add-can-count-twice-after-two-days), or one disk that returns after three hours with the only copy of an attempt.
 
 **Test.** `an_attempt_that_turns_up_after_a_night_brings_no_bought_item_back`, `an_attempt_that_turns_up_after_a_night_of_full_disks_brings_no_bought_item_back` and `an_attempt_on_volumes_that_are_mounted_after_a_night_brings_no_bought_item_back`

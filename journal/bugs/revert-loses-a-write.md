@@ -78,7 +78,7 @@ a deadline those of what it covers. That is not built.
 - `unseen_reverts.rs` has the eight stories that showed the bug, and one for each of the other decisions. Each has a planted bug.
 - Seeds from 500,000,000,000 revert machines at any moment, in mid-request and beside every other fault.
 - `a_node_that_is_reverted_together_with_its_witness_ends_no_saved_write` and `a_node_that_is_reverted_to_when_it_was_the_only_member_ends_no_saved_write` were expected to fail, and now pass. Each has a planted bug.
-- The same two stories with a second mug in place of another item, `…_counts_an_add_that_is_like_a_saved_one`, are expected to fail. So are the others that [the known defects](../../docs/impossible.md#machines-that-are-put-back-to-memory-snapshots-together-can-lose-a-write) name.
+- The same two stories with a second mug in place of another item, `…_counts_an_add_that_is_like_a_saved_one`, are expected to fail. So are the others that [the known defects](../../docs/known-issues.md#machines-that-are-put-back-to-memory-snapshots-together-can-lose-a-write) name.
 - `traps/collisions.rs` has seven stories, of puts, lowerings, deadlines and an older removal. Each failed while only one write moved. Four have planted bugs.
 - `causal/tests/collisions.rs` has three properties. Three runs from one snapshot keep their adds and lowerings in any order of meeting. Copies of any runs come to the same bytes. And no writes with dots of their own
   collide, twins and grafts among them.

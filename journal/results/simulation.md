@@ -192,7 +192,7 @@ These ran just before `3539079`, apart from the last two rows, which ran at it. 
 |---|---|
 | 30,000 from 0 | One write took 3.0 s (17913). It was not traced |
 | 6,000 from 3,000,000,000,000 | One [lost add](../bugs/renewals-were-lost.md#attempts-that-failed), since fixed, and one mistake of the ledger's |
-| 6,000 from 4,000,000,000,000 | One lost add and one line that came back, both since fixed. One write took 2.01 s. Three lost writes and two refusals, all five in runs with a cut and [a memory snapshot](../../docs/impossible.md#machines-that-are-put-back-to-memory-snapshots-together-can-lose-a-write) that took the clock back; these were not traced further |
+| 6,000 from 4,000,000,000,000 | One lost add and one line that came back, both since fixed. One write took 2.01 s. Three lost writes and two refusals, all five in runs with a cut and [a memory snapshot](../../docs/known-issues.md#machines-that-are-put-back-to-memory-snapshots-together-can-lose-a-write) that took the clock back; these were not traced further |
 | 5,000 from 3,000,000,010,000 | None |
 | 5,000 from 4,000,000,010,000 | One run lost writes, which were made at the moment of such a snapshot (4000000011532) |
 
