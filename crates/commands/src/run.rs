@@ -53,6 +53,19 @@ pub struct Outcome {
 }
 
 impl Outcome {
+    /// What the changes take beyond what their `job` has brought. A `SETRANGE` or a script makes megabytes of a few words.
+    pub fn made_bytes(&self, job: &Job) -> usize {
+        /// For a field's prefix, and an element's position.
+        const NAMING_BYTES: usize = 64;
+        let made = self.changes.iter().map(|change| match change {
+            Change::Set { field, value } => field.len() + value.len(),
+            Change::Add { field, .. } | Change::Lower { field, .. } => field.len(),
+            _ => 0,
+        });
+        let made: usize = made.map(|it| it.saturating_sub(NAMING_BYTES)).sum();
+        made.saturating_sub(job.bytes())
+    }
+
     /// For a write that is made late, when such a deadline could take what others have added since. Says whether there was one.
     pub fn drop_shorter_deadline(&mut self) -> bool {
         let had_one = std::mem::take(&mut self.shortens_life);

@@ -66,6 +66,8 @@ counters! {
     size_checks_undecided,
     /// Those of them that were checked again, because other writes had grown the cart by its whole limit meanwhile
     size_checks_repeated,
+    /// Writes and sweeps that met a cart of over 64 KiB, and had to get room for it first
+    large_rows_met,
     /// Offers of dots that were forgotten while open, because there were too many
     offers_forgotten,
     /// Expired carts that this node destroyed. Two nodes may each destroy the same one

@@ -21,7 +21,7 @@ use super::holds::Holds;
 use super::spanning::MAX_PART_BYTES;
 use super::watch::Version;
 use crate::lifetime::check_renewal;
-use crate::limits::{MemoryPermit, Rejection, ReplyMemory, SMALL_ROW_BYTES};
+use crate::limits::{MemoryPermit, Rejection, ReplyMemory, SMALL_ROW_BYTES, memory_to_read};
 use crate::store::{self, Failure};
 use crate::turns::{Need, Place};
 
@@ -267,11 +267,20 @@ impl<'a> Attempt<'a> {
                 .work_out(&snapshot.found, max_bytes, holds_the_key)
                 .await?
             {
-                Ok(outcome) => match self.write(snapshot, outcome, began, place).await? {
-                    Break(ran) => return Ok(ran),
-                    Continue(snapshot) => {
-                        newer = snapshot;
-                        place.note_overtaken();
+                Ok(outcome) => match self.memory_for(&outcome, max_bytes) {
+                    Ok(_permit) => match self.write(snapshot, outcome, began, place).await? {
+                        Break(ran) => return Ok(ran),
+                        Continue(snapshot) => {
+                            newer = snapshot;
+                            place.note_overtaken();
+                            continue;
+                        }
+                    },
+                    // It waits for that as a read does, holding neither memory nor its key.
+                    Err(made_bytes) => {
+                        room = Some(made_bytes);
+                        let turn = place.turn(&snapshot.found);
+                        self.end_turn(turn.filter(|_| holds_the_key)).await;
                         continue;
                     }
                 },
@@ -283,6 +292,13 @@ impl<'a> Attempt<'a> {
                 return Err(Halt::TakeApart);
             }
         }
+    }
+
+    /// The memory for changes that are larger than what their read has `reserved`. Gives their size if none is spare.
+    fn memory_for(self, outcome: &Outcome, reserved: usize) -> Result<Option<MemoryPermit>, usize> {
+        let (client, bytes) = (self.execution.client(), outcome.made_bytes(self.job));
+        let spare = || MemoryPermit::try_spare(client, memory_to_read(bytes)).ok_or(bytes);
+        (bytes > reserved).then(spare).transpose()
     }
 
     /// Answers only the first command, whose reply there can be no room for.

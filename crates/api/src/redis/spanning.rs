@@ -22,7 +22,9 @@ use super::jobs::reply_of_one;
 use super::rename::Rename;
 use super::replies;
 use super::watch::{Version, Watched};
-use crate::limits::{MemoryPermit, Pool, ReplyMemory};
+use crate::limits::{
+    MemoryPermit, Pool, ReplyMemory, SMALL_ROW_BYTES, memory_to_read, with_room_to_grow,
+};
 use crate::store::Failure;
 
 /// The most keys that a transaction may name, and that a connection may watch.
@@ -131,22 +133,8 @@ impl Exec {
         match &mut parts[..] {
             [only] => only.apply_alone(execution, permit).await?,
             several => {
-                let room = several.iter().filter(|it| it.shows_contents()).count() * MAX_PART_BYTES;
-                *permit = execution.reserve_in(Pool::Transactions, room).await;
-                let is_watched = !self.watched.is_empty();
-                let mut holds = if is_watched {
-                    let keys = Vec::from_iter(several.iter().map(|it| it.key.clone()));
-                    Holds::read(execution, keys, freshness).await?
-                } else {
-                    let jobs = Vec::from_iter(several.iter().map(|it| it.attempt(execution)));
-                    Holds::read_for(execution, jobs).await?
-                };
-                let outcome = match is_watched {
-                    true => apply_watched(several, execution, &mut holds, permit).await,
-                    false => apply_unwatched(several, execution, &mut holds, permit).await,
-                };
-                holds.release().await;
-                outcome?;
+                let watching = (!self.watched.is_empty()).then_some(freshness);
+                apply_several(several, execution, watching, permit).await?
             }
         }
 
@@ -208,11 +196,70 @@ impl Exec {
     }
 }
 
+/// If the rehearsal makes more than there is memory for, it lets go of everything, waits for that much, and begins again.
+async fn apply_several(
+    parts: &mut [Part],
+    execution: Execution<'_>,
+    watching: Option<Freshness>,
+    permit: &mut MemoryPermit,
+) -> Result<(), Failure> {
+    let for_replies = parts.iter().filter(|it| it.shows_contents()).count() * MAX_PART_BYTES;
+    let mut room = Room {
+        permit,
+        for_changes: 0,
+        was_short: false,
+    };
+    loop {
+        room.permit.resize(0);
+        let bytes = for_replies + room.for_changes;
+        *room.permit = execution.reserve_in(Pool::Transactions, bytes).await;
+        let mut holds = match watching {
+            Some(freshness) => {
+                let keys = Vec::from_iter(parts.iter().map(|it| it.key.clone()));
+                Holds::read(execution, keys, freshness).await?
+            }
+            None => {
+                let jobs = Vec::from_iter(parts.iter().map(|it| it.attempt(execution)));
+                Holds::read_for(execution, jobs).await?
+            }
+        };
+        let outcome = match watching {
+            Some(_) => apply_watched(parts, execution, &mut holds, &mut room).await,
+            None => apply_unwatched(parts, execution, &mut holds, &mut room).await,
+        };
+        parts
+            .iter_mut()
+            .for_each(|it| it.outcome = Outcome::default());
+        holds.release().await;
+        if !std::mem::take(&mut room.was_short) {
+            return outcome;
+        }
+    }
+}
+
+/// What the rehearsed changes need beyond the memory of their reads.
+fn memory_for_changes(parts: &[Part], holds: &Holds<'_>) -> usize {
+    let beyond = |(part, found): (&Part, &Found)| {
+        let made = part.outcome.made_bytes(&part.job);
+        made.saturating_sub(2 * SMALL_ROW_BYTES.max(found.bytes()))
+    };
+    memory_to_read(parts.iter().zip(&holds.found).map(beyond).sum())
+}
+
+/// The memory of a transaction on several keys.
+struct Room<'a> {
+    permit: &'a mut MemoryPermit,
+    /// How much of it is for those.
+    for_changes: usize,
+    /// The rehearsal has found that too little, and has raised it. Nothing is written.
+    was_short: bool,
+}
+
 async fn apply_watched(
     parts: &mut [Part],
     execution: Execution<'_>,
     holds: &mut Holds<'_>,
-    permit: &mut MemoryPermit,
+    room: &mut Room<'_>,
 ) -> Result<(), Failure> {
     for (part, found) in parts.iter().zip(&holds.found) {
         part.attempt(execution).check_guard(found)?;
@@ -224,7 +271,7 @@ async fn apply_watched(
             taken => taken?,
         }
     }
-    rehearse_all(parts, execution, holds, permit).await?;
+    rehearse_all(parts, execution, holds, room).await?;
     holds.renew().await?;
     let unwritten = parts.iter().filter(|it| !it.has_changes());
     let only_watched = Vec::from_iter(unwritten.filter_map(|it| Some((it.at, it.guard?))));
@@ -243,13 +290,13 @@ async fn apply_unwatched(
     parts: &mut [Part],
     execution: Execution<'_>,
     holds: &mut Holds<'_>,
-    permit: &mut MemoryPermit,
+    room: &mut Room<'_>,
 ) -> Result<(), Failure> {
     // The others are right when merged too, so they hold up nobody.
     if parts.iter().any(Part::needs_its_turn) {
         holds.take_if_able().await;
     }
-    rehearse_all(parts, execution, holds, permit).await?;
+    rehearse_all(parts, execution, holds, room).await?;
     apply_all(parts, execution, holds).await
 }
 
@@ -258,11 +305,17 @@ async fn rehearse_all(
     parts: &mut [Part],
     execution: Execution<'_>,
     holds: &Holds<'_>,
-    permit: &mut MemoryPermit,
+    room: &mut Room<'_>,
 ) -> Result<(), Failure> {
     let rehearsals = join_all(parts.iter_mut().map(|it| it.rehearse(execution, holds)));
     rehearsals.await.into_iter().collect::<Result<(), _>>()?;
-    permit.resize(parts.iter().map(|it| it.reply.len()).sum());
+    let needed = memory_for_changes(parts, holds);
+    if needed > room.for_changes {
+        (room.for_changes, room.was_short) = (with_room_to_grow(needed), true);
+        return Err(Failure::ReadsTooMuch);
+    }
+    room.permit
+        .resize(needed + parts.iter().map(|it| it.reply.len()).sum::<usize>());
     let client = execution.client();
     let may_take =
         |it: &Part| client.must_hear_before(&holds.found[it.at].decoded, &it.outcome.changes);

@@ -5,13 +5,15 @@
 use cartwheel_ring::Key;
 
 use super::ballots::Ballots;
+use super::large_rows::{LargeRows, Room};
 use super::readers::{Asker, Party};
 use super::writers::{WriteConvoys, Writer};
 use crate::expiry::{Ending, Evidence};
 use crate::local::Local;
+use crate::store::ORDINARY_ROW_BYTES;
 use crate::{Edit, Found, Map, Read, Refusal, Reply, Ticket, Write};
 
-/// The most carts that the sweep may have under way. The rest wait in the index.
+/// The most carts that the sweep may have under way. The rest wait in the index, as all do while a large one waits for room.
 const MAX_SWEEPS: usize = 512;
 
 /// The reads whose answers wait for a write, and those that the sweep has asked for.
@@ -22,7 +24,9 @@ pub(super) struct Expiries {
     saving: Map<Ticket, Held>,
     /// How many readers `saving` has.
     readers: usize,
-    sweeps: Map<Ticket, Key>,
+    /// A large cart keeps its room until its expiry is saved.
+    sweeps: Map<Ticket, (Key, Option<Room>)>,
+    large: LargeRows<Key>,
     swept_keys: Map<Key, ()>,
 }
 
@@ -57,28 +61,49 @@ impl Expiries {
     }
 
     pub fn room_for_sweeps(&self) -> usize {
-        MAX_SWEEPS.saturating_sub(self.sweeps.len())
+        match self.large.waiting() {
+            0 => MAX_SWEEPS.saturating_sub(self.sweeps.len()),
+            _ => 0,
+        }
     }
 
     pub fn sweep(&mut self, local: &mut Local, reads: &mut Ballots, key: Key) {
         if self.swept_keys.insert(key.clone(), ()).is_none() {
             local.counters.carts_swept += 1;
-            let owners = local.owners_of(&key);
-            let voters = owners
-                .iter()
-                .filter(|owner| !local.is_down(**owner) && !local.view.is_spare(**owner))
-                .count();
-            let (ticket, r) = (own_ticket(local), Some(majority(local, voters)));
-            self.sweeps.insert(ticket, key.clone());
-            // A degraded answer would expire nothing, so it waits for owners that are slow.
-            let read = Read {
-                r,
-                strict: true,
-                evidence: Evidence::Sweep,
-                ..Read::of(key)
-            };
-            reads.join(Asker::Client(ticket), read);
+            self.read_for_sweep(local, reads, key, None);
         }
+    }
+
+    /// Reads the large carts for which there is room.
+    pub fn admit(&mut self, local: &mut Local, reads: &mut Ballots) {
+        while let Some((key, room)) = self.large.admit() {
+            self.read_for_sweep(local, reads, key, Some(room));
+        }
+    }
+
+    fn read_for_sweep(
+        &mut self,
+        local: &mut Local,
+        reads: &mut Ballots,
+        key: Key,
+        room: Option<Room>,
+    ) {
+        let owners = local.owners_of(&key);
+        let voters = owners
+            .iter()
+            .filter(|owner| !local.is_down(**owner) && !local.view.is_spare(**owner))
+            .count();
+        let (ticket, r) = (own_ticket(local), Some(majority(local, voters)));
+        // A degraded answer would expire nothing, so it waits for owners that are slow.
+        let read = Read {
+            r,
+            strict: true,
+            evidence: Evidence::Sweep,
+            max_bytes: room.as_ref().map_or(ORDINARY_ROW_BYTES, |_| usize::MAX),
+            ..Read::of(key.clone())
+        };
+        self.sweeps.insert(ticket, (key, room));
+        reads.join(Asker::Client(ticket), read);
     }
 
     pub fn start_writes(&mut self, local: &mut Local, convoys: &mut WriteConvoys) {
@@ -91,11 +116,28 @@ impl Expiries {
         }
     }
 
-    /// Gives the cart's key, if this was a sweep's read.
-    pub fn end_sweep(&mut self, ticket: Ticket) -> Option<Key> {
-        let key = self.sweeps.remove(&ticket)?;
+    pub fn is_a_sweep(&self, ticket: Ticket) -> bool {
+        self.sweeps.contains_key(&ticket)
+    }
+
+    /// Takes the reply to a sweep's read. Gives the cart, if that has found it.
+    pub fn end_sweep(
+        &mut self,
+        local: &mut Local,
+        ticket: Ticket,
+        reply: Option<Reply>,
+    ) -> Option<(Key, Box<Found>)> {
+        let (key, _) = self.sweeps.remove(&ticket)?;
+        if let Some(Reply::TooLarge { bytes, .. }) = reply {
+            local.counters.large_rows_met += 1;
+            self.large.wait(key.clone(), bytes, key);
+            return None;
+        }
         self.swept_keys.remove(&key);
-        Some(key)
+        match reply? {
+            Reply::Found(found) => Some((key, found)),
+            _ => None,
+        }
     }
 
     /// Takes the reply to a write that readers wait for. Gives them, with their outcome and whether they have polled for their tokens.

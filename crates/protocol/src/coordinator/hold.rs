@@ -56,7 +56,7 @@ impl Holding {
             }),
             key: self.key.clone(),
             writes: Default::default(),
-            with_dead: false,
+            options: Default::default(),
             w,
         };
         let bytes = self.key.as_bytes().len();

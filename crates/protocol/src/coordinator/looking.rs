@@ -8,22 +8,26 @@
 //! overtaken, comes back here to be worked out again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::ballots::Ballots;
 use super::basis::InTurn;
 use super::expiring::own_ticket;
+use super::large_rows::Room;
+use super::large_writes::{LargeWrites, TurnedBack};
 use super::readers::Asker;
 use super::write::let_go;
 use super::writers::{Destination, WriteConvoys, Writer};
 use crate::local::Local;
+use crate::store::ORDINARY_ROW_BYTES;
 use crate::timing::write::CHECK_SIZE_UNTIL_AGE;
 use crate::{Evidence, Found, Map, Read, Reply, Source, Ticket, Time};
 
 /// A write as it was before any look.
 #[derive(Clone)]
 pub(super) struct Waiting {
-    destination: Destination,
-    writer: Writer,
+    pub destination: Destination,
+    pub writer: Writer,
     /// When its client asked.
     since: Time,
     /// When its look is given up.
@@ -50,14 +54,19 @@ impl Looks {
         self.waiting.values().map(|it| (&it.destination, it.since))
     }
 
-    pub fn begin_reads(&mut self, local: &mut Local, reads: &mut Ballots) {
-        for waiting in std::mem::take(&mut self.arriving) {
+    pub fn begin_reads(&mut self, local: &mut Local, reads: &mut Ballots, large: &LargeWrites) {
+        for mut waiting in std::mem::take(&mut self.arriving) {
             local.counters.looks += 1;
-            let (ticket, writer) = (own_ticket(local), &waiting.writer);
+            let (ticket, writer) = (own_ticket(local), &mut waiting.writer);
+            writer.room = (writer.room.take()).or_else(|| large.share(&waiting.destination));
             let read = Read {
                 or_any_copy: true,
                 is_hurried: true,
                 is_for_edit: true,
+                max_bytes: match writer.may_wait_for_room() {
+                    true => ORDINARY_ROW_BYTES,
+                    false => usize::MAX,
+                },
                 evidence: match writer.renews() {
                     true => Evidence::Clocks,
                     false => Evidence::None,
@@ -93,16 +102,19 @@ impl Looks {
     pub fn take_reply(
         &mut self,
         local: &mut Local,
-        writes: &mut WriteConvoys,
+        (writes, large): (&mut WriteConvoys, &mut LargeWrites),
         ticket: Ticket,
         reply: Option<Reply>,
     ) {
-        let found = match reply {
-            Some(Reply::Found(found)) => Some(found),
-            _ => None,
+        let Some(waiting) = self.waiting.remove(&ticket) else {
+            return;
         };
-        if let Some(waiting) = self.waiting.remove(&ticket) {
-            waiting.go_on(local, writes, found.map(|it| *it));
+        match reply {
+            Some(Reply::Found(found)) => waiting.go_on(local, writes, Some(*found)),
+            Some(Reply::TooLarge { bytes, .. }) => {
+                large.wait(local, bytes, TurnedBack::Look(waiting.into()))
+            }
+            _ => waiting.go_on(local, writes, None),
         }
     }
 
@@ -124,6 +136,13 @@ impl Waiting {
             until: since + CHECK_SIZE_UNTIL_AGE,
             last_try: None,
         }
+    }
+
+    /// It has `waited` so long for that, which is not held against it.
+    pub fn with_room(mut self, room: Room, waited: Duration) -> Self {
+        self.writer.room = Some(room);
+        (self.since, self.until) = (self.since + waited, self.until + waited);
+        self
     }
 
     fn again(&self, now: Time) -> Self {

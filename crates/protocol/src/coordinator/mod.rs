@@ -10,6 +10,8 @@ mod convoy;
 mod expiring;
 mod finishing;
 mod hold;
+mod large_rows;
+mod large_writes;
 mod leased_read;
 mod looking;
 mod readers;
@@ -32,6 +34,7 @@ use self::busy_keys::BusyKeys;
 use self::expiring::Expiries;
 use self::finishing::Finishers;
 use self::hold::Holding;
+use self::large_writes::LargeWrites;
 use self::looking::Looks;
 use self::readers::Readers;
 use self::recount::Recounts;
@@ -103,6 +106,7 @@ struct Desk {
     finishers: Finishers,
     recounts: Recounts,
     looks: Looks,
+    large_writes: LargeWrites,
     unheard: Unheard,
     wake: Wake,
     /// For the writes that wait for a read.
@@ -295,10 +299,12 @@ impl Coordinator {
         let desk = &mut self.desk;
         desk.recounts
             .begin_reads(local, &mut desk.relayed, &mut desk.reads);
-        desk.looks.begin_reads(local, &mut desk.reads);
+        (desk.looks).begin_reads(local, &mut desk.reads, &desk.large_writes);
         while let Some((ticket, reply)) = local.own_replies.pop() {
             desk.take_own_reply(local, ticket, reply);
         }
+        desk.expiries.admit(local, &mut desk.reads);
+        (desk.large_writes).admit(local.now, &mut desk.looks, &mut desk.write_convoys);
         (desk.size_checks).start(local, &mut desk.reads, &mut desk.write_convoys);
         // A lease counts only during the event that brings its read.
         if local.settings.reads == Reads::Local {
@@ -404,6 +410,7 @@ impl Coordinator {
     /// Ends the stalled requests that nobody waits for any more.
     pub fn abandon(&mut self, local: &mut Local, unwanted: Unwanted) {
         self.desk.relayed.abandon(local, unwanted);
+        self.desk.large_writes.abandon(local, unwanted);
         self.under_way.retain(|_, request| {
             let progress = match request {
                 UnderWay::Ballot(it) => it.abandon(local, &mut self.desk, unwanted),
@@ -430,6 +437,7 @@ impl Coordinator {
             + desk.size_checks.waiting_writers()
             + desk.recounts.waiting_writers()
             + desk.looks.waiting_writers()
+            + desk.large_writes.waiting_writers()
             + desk.expiries.waiting_readers()
             + desk.reads.readers()
             + desk.relayed.readers()
@@ -458,11 +466,12 @@ impl Desk {
         } else if self.relaying.awaits(ticket) {
             self.relaying.take_reply(local, ticket, reply);
         } else if self.looks.awaits(ticket) {
-            (self.looks).take_reply(local, &mut self.write_convoys, ticket, reply);
+            let writes = (&mut self.write_convoys, &mut self.large_writes);
+            self.looks.take_reply(local, writes, ticket, reply);
         } else if self.finishers.awaits(ticket) {
             self.finishers.take_reply(local, ticket, reply);
-        } else if let Some(key) = self.expiries.end_sweep(ticket) {
-            if let Some(Reply::Found(found)) = reply {
+        } else if self.expiries.is_a_sweep(ticket) {
+            if let Some((key, found)) = self.expiries.end_sweep(local, ticket, reply) {
                 self.finishers.begin(local, key, &found);
             }
         } else if let Some((party, outcome, has_polled)) =

@@ -11,6 +11,7 @@ use cartwheel_ring::{Key, NodeId};
 use smallvec::SmallVec;
 
 use super::convoy::Convoy;
+use super::large_writes::TurnedBack;
 use super::readers::Readers;
 use super::recount::{self, Doubt, Recount};
 use super::size_check::{self, Doubted, SizeCheck};
@@ -19,11 +20,12 @@ use super::{Desk, Progress, Unwanted};
 use crate::local::Local;
 use crate::message::Id;
 use crate::serve::{
-    self, Done, Due, Errand, Grant, Handover, Holder, Number, Offer, Outcome, Save, Tag, Voter,
+    self, Done, Due, Errand, Grant, Handover, Holder, Number, Offer, Options, Outcome, Save, Tag,
+    Voter,
 };
 use crate::timing::serve::PATIENCE;
 use crate::timing::write::REFUSE_AFTER;
-use crate::{InTurn, Laggards, Refusal, Reply, Saved, Ticket, Time, tally};
+use crate::{InTurn, Laggards, Level, Refusal, Reply, Saved, Ticket, Time, tally};
 
 pub(super) struct Writing {
     convoy: Convoy,
@@ -76,7 +78,15 @@ impl Writing {
                     self.take(local, desk, home, offer);
                 }
             }
-            serve::Reply::Offer(_) if self.save.is_some() => {}
+            serve::Reply::Large(bytes) if self.errand.take_offer(home, tag) => {
+                let progress = self.end(local, desk);
+                let (convoy, large) = (&mut self.convoy, &mut desk.large_writes);
+                let writers = std::mem::take(&mut convoy.riders);
+                let write = TurnedBack::Convoy(convoy.route.clone(), convoy.since, writers);
+                large.wait(local, bytes, write);
+                return progress;
+            }
+            serve::Reply::Offer(_) | serve::Reply::Large(_) if self.save.is_some() => {}
             serve::Reply::Done(done) if self.save.is_some() => {
                 (self.errand).end(&mut local.peers, Some((home, tag)), true);
                 desk.write_convoys.arrived(local.now, &self.convoy);
@@ -142,13 +152,22 @@ impl Writing {
         self.errand.is_for_busy_key = desk.busy_keys.contains(&route.key);
         self.errand.is_for_hot_key = desk.busy_keys.is_hot(&route.key, local.now);
         let claim = riders[0].turn.as_ref().map(|(claim, _)| claim.clone());
+        if let Some(room) = desk.large_writes.share(route) {
+            (riders.iter_mut()).for_each(|it| it.room = Some(room.clone()));
+        }
         let waiting = || riders.iter().filter(|writer| writer.needs_dots());
         if waiting().next().is_some() {
+            let level = local.settings.level;
             let ask = || Number {
                 claim,
                 key: route.key.clone(),
                 writes: waiting().map(Writer::wanted).collect(),
-                with_dead: waiting().any(Writer::has_context),
+                options: Options {
+                    with_dead: waiting().any(Writer::has_context),
+                    only_if_ordinary: level >= Level::V14
+                        && only.is_none()
+                        && riders.iter().all(Writer::may_wait_for_room),
+                },
                 w: route.w,
             };
             let bytes = waiting().map(Writer::bytes_wanted).sum();

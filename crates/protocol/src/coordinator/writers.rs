@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 
 use super::basis::{Basis, InTurn};
 use super::convoy::Convoys;
+use super::large_rows::Room;
 use super::looking::Waiting;
 use super::recount::Doubt;
 use super::renewing::{Changes, Renewing};
@@ -100,6 +101,8 @@ pub(super) struct Writer {
     carried: Carried,
     /// The home that has saved it once already, and so knows which nodes are prompt.
     pub saved_by: Option<NodeId>,
+    /// If its row is known to be large.
+    pub room: Option<Room>,
 }
 
 impl Writer {
@@ -282,6 +285,7 @@ impl Writer {
             stamping,
             carried: Carried::default(),
             saved_by: None,
+            room: None,
         };
         writer.make_delta_without_dots();
         writer
@@ -417,6 +421,11 @@ impl Writer {
 
     pub fn needs_dots(&self) -> bool {
         !self.needs.is_empty()
+    }
+
+    /// Whether it may be turned back to wait for [room](super::large_rows). One that follows from a read has that read's memory.
+    pub fn may_wait_for_room(&self) -> bool {
+        self.room.is_none() && self.turn.is_none() && !self.ticket.is_own()
     }
 
     /// Whether no other attempt can share them.

@@ -215,6 +215,8 @@ pub(crate) enum Reply {
     Word(Word),
     Answers(Answers),
     Relayed(super::Relayed),
+    /// The home's row has so many bytes, and it has given [no dots](Options::only_if_ordinary). Since level 14.
+    Large(usize),
 }
 
 /// How a write ended, as a home that offered it dots is told.
@@ -244,9 +246,34 @@ pub(crate) struct Number {
     pub claim: Option<Claim>,
     pub key: Key,
     pub writes: Vec<Wanted>,
-    pub with_dead: bool,
+    pub options: Options,
     /// How many nodes they are to be saved on.
     pub w: usize,
+}
+
+/// It takes the byte that was the first flag's alone.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(from = "u8", into = "u8")]
+pub(crate) struct Options {
+    /// The offer is to have the home's dead dots.
+    pub with_dead: bool,
+    /// The entry has no room for a large row, and is to be told if this is [one](Reply::Large). Since level 14.
+    pub only_if_ordinary: bool,
+}
+
+impl From<u8> for Options {
+    fn from(flags: u8) -> Self {
+        Self {
+            with_dead: flags & 1 != 0,
+            only_if_ordinary: flags & 2 != 0,
+        }
+    }
+}
+
+impl From<Options> for u8 {
+    fn from(it: Options) -> Self {
+        Self::from(it.with_dead) | Self::from(it.only_if_ordinary) << 1
+    }
 }
 
 /// The dots that one write needs.

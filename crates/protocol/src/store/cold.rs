@@ -28,7 +28,7 @@ use crate::timing::cold_reads::{LONGEST_QUEUE, SLOW};
 
 /// The driver has at most this many reads of each urgency. The rest wait here, where they can be dropped.
 const MAX_WITH_DRIVER: usize = 128;
-/// With this much read and not yet used, no new request may wait. By [`Urgency`], so that clients always have some.
+/// With this much read and not yet used, no new request may wait, and the driver has one read at a time. By [`Urgency`], so that clients always have some.
 const MAX_HELD_BYTES: [usize; 2] = [64 << 20, 32 << 20];
 /// A range is read in parts, each twice the last, since few scans go far and some go very far.
 const FIRST_PART_BYTES: usize = 16 << 10;
@@ -220,7 +220,12 @@ impl ColdReads {
     pub fn take_read(&mut self, id: u64) -> Option<Read> {
         for urgency in [Urgency::Client, Urgency::Background] {
             let backlog = &mut self.backlogs[urgency as usize];
-            while backlog.with_driver.len() < MAX_WITH_DRIVER
+            // Some of what is held may be of no use until its step has had further reads.
+            let most = match self.held_bytes < MAX_HELD_BYTES[urgency as usize] {
+                true => MAX_WITH_DRIVER,
+                false => 1,
+            };
+            while backlog.with_driver.len() < most
                 && let Some(asked) = backlog.queued.pop_front()
             {
                 if let Some(read) = self.reads.get_mut(&asked.target)
@@ -504,6 +509,23 @@ mod tests {
             cold.sweep();
         }
         assert_eq!(cold.len(), 1);
+    }
+
+    #[test]
+    fn reads_go_one_at_a_time_while_too_much_is_held() {
+        let (mut cold, mut hold) = (ColdReads::default(), Hold::new(Urgency::Client));
+        (0..4).for_each(|item| cold.miss_entry(&[item]));
+        cold.hold_misses(&mut hold, Time::default());
+        cold.take_read(0).unwrap();
+        let found = vec![(Bytes::from(vec![0]), vec![0; MAX_HELD_BYTES[0]].into())];
+        let target = cold.take_back(0).unwrap();
+        cold.load(0, &target, Entries { found, rest: None });
+        cold.sweep();
+        for id in 1..4 {
+            assert!(cold.take_read(id).is_some() && cold.take_read(id + 1).is_none());
+            finish(&mut cold, id, &[], None);
+        }
+        assert!(hold.is_ready());
     }
 
     /// The second run may find the first entry in a cache or in the write buffer, and the third may not.

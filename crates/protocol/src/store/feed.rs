@@ -26,7 +26,9 @@ pub use self::fate::{End, Fate};
 use super::{RowId, Store, StoreUnavailable, layout};
 use crate::Level;
 
+/// An entry ends with whichever comes first. A reader decodes all of one to get any of its changes.
 const CHANGES_PER_ENTRY: usize = 64;
+const ENOUGH_ENTRY_BYTES: usize = 64 << 10;
 /// What a new process keeps in memory, until it hears whether there is a reader. With more, its log begins with a gap.
 const MAX_HELD_BYTES: usize = 4 << 20;
 /// Leavers' changes are filed by stretches of so many places, and then by time. So they can go with their entries, or by their own age.
@@ -59,9 +61,12 @@ pub struct FeedLog {
     written: Option<FeedExtent>,
     in_flight: Option<FeedExtent>,
     synced: Option<FeedExtent>,
-    /// The size of `filling`, while that is only held.
-    held_bytes: Option<usize>,
+    /// It is not recording, but keeps `filling` in case it begins to.
+    is_holding: bool,
     filling: Vec<(Key, Fate)>,
+    /// The size of that, and of the entries in the batch in flight.
+    filling_bytes: usize,
+    in_flight_bytes: usize,
     owes_an_entry: bool,
     /// The bytes that `filling` has filed apart. They take up places too.
     inherited_bytes: u64,
@@ -95,23 +100,27 @@ impl FeedLog {
     /// Begins or ends keeping changes in memory. Recording then begins with those.
     pub(crate) fn hold(&mut self, holds: bool) {
         if !self.is_recording() {
-            (self.held_bytes, self.filling) = (holds.then_some(0), Vec::new());
+            (self.is_holding, self.filling, self.filling_bytes) = (holds, Vec::new(), 0);
         }
     }
 
     #[inline]
     pub(crate) fn wants(&self, is_copied: bool) -> bool {
-        (self.is_recording() || self.held_bytes.is_some()) && (self.has_moved_in || !is_copied)
+        (self.is_recording() || self.is_holding) && (self.has_moved_in || !is_copied)
     }
 
     fn note(&mut self, key: &Key, fate: Fate) {
         let fate = if key.has_name() { fate } else { Fate::Unlisted };
-        let bytes = size_of::<(Key, Fate)>() + key.name().len() + fate.bytes();
+        self.filling_bytes += size_of::<(Key, Fate)>() + key.name().len() + fate.bytes();
         self.filling.push((key.clone(), fate));
-        self.held_bytes = self.held_bytes.map(|held| held + bytes);
-        if self.held_bytes > Some(MAX_HELD_BYTES) {
+        if self.filling_bytes > MAX_HELD_BYTES {
             self.hold(false);
         }
+    }
+
+    /// What it adds to the batches that have yet to be synced. An expiry is listed with its whole cart.
+    pub(super) fn unsynced_bytes(&self) -> usize {
+        (self.filling_bytes + self.in_flight_bytes) * usize::from(self.is_recording())
     }
 
     /// Adds the entries of a batch to its edits.
@@ -124,11 +133,20 @@ impl FeedLog {
         extent.end += std::mem::take(&mut self.inherited_bytes);
         let is_bequeathed = self.bequeathed_until == extent.end && self.filling.is_empty();
         let mut rest = std::mem::take(&mut self.filling).into_iter();
+        self.in_flight_bytes = std::mem::take(&mut self.filling_bytes);
         while std::mem::take(&mut self.owes_an_entry) || rest.len() > 0 {
+            let mut bytes = 0;
+            let has_room = |(_, fate): &&(Key, Fate)| {
+                let had_room = bytes < ENOUGH_ENTRY_BYTES;
+                bytes += fate.bytes();
+                had_room
+            };
+            let next = rest.as_slice().iter().take(CHANGES_PER_ENTRY);
+            let count = next.take_while(has_room).count();
             let value = encode(&FeedEntry {
                 name,
                 time: self.clock,
-                changes: rest.by_ref().take(CHANGES_PER_ENTRY).collect(),
+                changes: rest.by_ref().take(count).collect(),
             });
             let key = layout::feed_entry(extent.end);
             extent.head = (extent.end, name);
@@ -145,6 +163,7 @@ impl FeedLog {
 
     pub(super) fn synced(&mut self) {
         self.synced = self.in_flight.take().or(self.synced);
+        self.in_flight_bytes = 0;
     }
 }
 
@@ -255,7 +274,7 @@ impl Store {
         if !self.is_open() {
             return;
         }
-        let is_whole = self.feed.held_bytes.take().is_some();
+        let is_whole = std::mem::take(&mut self.feed.is_holding);
         let extent = self.feed.written.get_or_insert(FeedExtent {
             is_whole,
             ..FeedExtent::default()
@@ -389,6 +408,28 @@ mod tests {
         assert_eq!(read_after(999), Some(change));
         assert_eq!(read_after(1001), None);
         assert_eq!(disk.get(&remark).unwrap(), None);
+    }
+
+    #[test]
+    fn expired_carts_take_room_until_they_are_synced_and_have_an_entry_each() {
+        let disk = Memory::default();
+        let mut store = disk.open();
+        store.keep_feed_from(0, Timestamp(1));
+        let (mut listed, cart) = (0_u8, Fate::Expired(vec![0; 1 << 20].into()));
+        while store.has_room() && listed < 100 {
+            (store.feed).note(&Key::new(Space::Cart, &[listed]).unwrap(), cart.clone());
+            listed += 1;
+        }
+        disk.apply(store.take_batch(|| 1).unwrap().edits);
+        assert_eq!((listed, store.has_room()), (64, false));
+        store.batch_synced();
+        let mut sizes = Vec::new();
+        let visit = |_, entry: FeedEntry| {
+            sizes.push(entry.changes.len());
+            ControlFlow::Continue(())
+        };
+        FeedEntry::scan(&disk, 0..u64::MAX, visit).unwrap();
+        assert_eq!((sizes, store.has_room()), (vec![1; 64], true));
     }
 
     #[test]

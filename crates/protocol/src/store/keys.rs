@@ -445,6 +445,15 @@ impl Store {
         Ok(self.load_slot(self.id_of(key))?.encoded())
     }
 
+    /// As it is stored. This decodes nothing.
+    pub fn row_bytes(&mut self, key: impl Keyed) -> Result<usize, StoreUnavailable> {
+        let id = self.id_of(key);
+        match self.keys.peek(id) {
+            Some(slot) => Ok(slot.bytes().len()),
+            None => Ok(self.load_slot(id)?.bytes().len()),
+        }
+    }
+
     /// For a key in use, this does not touch the row's bytes.
     pub fn digest(&mut self, key: impl Keyed) -> Result<Digest, StoreUnavailable> {
         Ok(self.load_slot(self.id_of(key))?.digest)

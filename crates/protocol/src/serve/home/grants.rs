@@ -134,7 +134,7 @@ pub(super) fn grant(
     let is_hot = offers.is_hot(&group[0].number.key, writes, turn.peers);
     let offer = |(applicant, sources, (growth, stamps)): (&Applicant, SmallVec<[Source; 1]>, _)| {
         let Number {
-            writes, with_dead, ..
+            writes, options, ..
         } = applicant.number;
         let mut numbered = Numbered {
             first: None,
@@ -182,7 +182,7 @@ pub(super) fn grant(
                 Source::MayBeFull(fullness) => Grant::MayBeFull(fullness),
             });
         }
-        let dead = if *with_dead {
+        let dead = if options.with_dead {
             Row::clone(&dead)
         } else {
             Row::default()

@@ -20,7 +20,7 @@ use super::witnesses::{Choice, Step, Witnesses};
 use super::write::takes_a_trace;
 use crate::serve::route::Route;
 use crate::serve::{Number, Offer, Outcome, Reply, Save, Tag, Turn, Wake};
-use crate::store::Hold;
+use crate::store::{Hold, ORDINARY_ROW_BYTES, StoreUnavailable};
 use crate::timing::serve::PROBE_PAUSE;
 use crate::{Map, Time};
 
@@ -329,7 +329,7 @@ impl Numbering {
         }
     }
 
-    /// `None` if the request has to wait, or has been turned down.
+    /// `None` if the request has to wait, or has been turned down or back.
     fn look_up(&mut self, turn: &mut Turn, asker: Asker) -> Option<Known> {
         let Ask { number, hold } = self.asks.get_mut(&asker)?;
         // An entry may have withdrawn it during a pause, and says so again only when it hears from this node.
@@ -343,8 +343,22 @@ impl Numbering {
             self.cold.push(asker);
             return None;
         }
-        if let Ok(known) = turn.attempt(hold, |turn| Known::of(turn, number)) {
-            return Some(known);
+        let look = |turn: &mut Turn| {
+            let bytes =
+                (number.options.only_if_ordinary).then(|| turn.store.row_bytes(&number.key));
+            match bytes {
+                Some(Ok(bytes)) if bytes > ORDINARY_ROW_BYTES => Ok(Err(bytes)),
+                _ => Known::of(turn, number).map(Ok),
+            }
+        };
+        match turn.attempt(hold, look) {
+            Ok(Ok(known)) => return Some(known),
+            Ok(Err(bytes)) => {
+                self.asks.remove(&asker);
+                turn.peers.reply(asker.0, asker.1, Reply::Large(bytes));
+                return None;
+            }
+            Err(StoreUnavailable) => {}
         }
         if turn.store.is_open() && !turn.store.is_slow(turn.now) {
             self.cold.push(asker);
