@@ -243,6 +243,7 @@ impl Group {
         {
             return Err(Refusal::Unavailable);
         }
+        poll.follow_word(turn);
         poll.follow_holders(turn);
         let mut tally = Tally {
             lacks_backing: backing != Backing::Enough,

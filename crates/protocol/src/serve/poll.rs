@@ -7,6 +7,8 @@
 //!
 //! A holder may let go of a row between the voters' answers and its own. Every owner has the row by then. So if a holder
 //! has let go of any since it last said what it holds, a voter is asked again, in a new **round**.
+//!
+//! A holding may also end once W voters have its rows. So no vote counts that was cast before the holders were known.
 
 use std::time::Duration;
 
@@ -51,12 +53,16 @@ pub(crate) struct Poll {
     round: u16,
     /// A voter must answer this round or a later one.
     needed_round: u16,
+    /// Replies to any earlier one count for nothing.
+    first_round: u16,
     is_idle: bool,
     covering: Covering,
     /// An owner or a caretaker has answered under another ring.
     pub has_met_another_ring: bool,
-    /// The node has yet to hear from some who may hold its partitions. It asks nobody until then.
+    /// The node has yet to hear from some who may hold its partitions.
     awaits_word: bool,
+    /// Any answer soon is of more use than a better one later.
+    pub is_hurried: bool,
     /// No holder is asked until an owner has voted or is silent, however few they are.
     pub puts_off_holders: bool,
     /// The R that its client has chosen.
@@ -107,6 +113,14 @@ pub(crate) struct Outlook {
     pub may_get_reply: bool,
 }
 
+impl Outlook {
+    const OF_NEWS: Self = Self {
+        expects_reply: true,
+        expects_first_reply: true,
+        may_get_reply: true,
+    };
+}
+
 impl Poll {
     /// For partitions that all have these owners. The node must have [heard all](Peers::has_heard_all) members.
     pub fn new(turn: &mut Turn, id: Id, owners: Owners, partitions: &[Partition]) -> Self {
@@ -126,10 +140,12 @@ impl Poll {
             asked_at: turn.now,
             round: 0,
             needed_round: 0,
+            first_round: 0,
             is_idle: false,
             covering: Covering::Nothing,
             has_met_another_ring: false,
             awaits_word: !follow(turn, partitions),
+            is_hurried: false,
             puts_off_holders: false,
             chosen_r: None,
             hidden: Hidden::Nothing,
@@ -143,16 +159,21 @@ impl Poll {
         Self { chosen_r, ..self }
     }
 
+    /// Says whether the holders have just become known, so that it has begun anew and has no votes. Call [`Self::follow_holders`] next.
+    pub fn follow_word(&mut self, turn: &mut Turn) -> bool {
+        let has_come = self.awaits_word && follow(turn, &self.partitions);
+        self.awaits_word &= !has_come;
+        if has_come && !self.voices.is_empty() {
+            self.end(turn.peers);
+            self.round = self.round.saturating_add(1);
+            self.first_round = self.round;
+            (self.voices, self.covering) = (Roster::new(), Covering::Nothing);
+        }
+        has_come
+    }
+
     /// Takes on the holders that are now known, unless they have been asked already.
     pub fn follow_holders(&mut self, turn: &mut Turn) {
-        if self.awaits_word && follow(turn, &self.partitions) {
-            self.awaits_word = false;
-            // A holder may have let go since this node looked at its own copy.
-            if self.voters().next().is_some() {
-                self.round = self.round.saturating_add(1);
-                self.needed_round = self.round;
-            }
-        }
         if self.awaits_word {
             return;
         }
@@ -346,6 +367,9 @@ impl Poll {
 
     /// Takes a reply, which has no vote if the node was unable. Says how far it counts.
     pub fn hear(&mut self, from: NodeId, round: u16, vote: Option<&Vote>) -> Readiness {
+        if round < self.first_round {
+            return Readiness::WriteOnly;
+        }
         let is_first = self.voice(from).is_none_or(|it| it.answered.is_none());
         let digest = self.owners.digest();
         let voice = self.voice_mut(from);
@@ -479,12 +503,10 @@ impl Poll {
         votes: usize,
         question: impl Fn(bool) -> ToReplica,
     ) -> Outlook {
-        if self.awaits_word {
-            return Outlook {
-                expects_reply: true,
-                expects_first_reply: true,
-                may_get_reply: true,
-            };
+        // The owners must be asked again once the word has come. But if that is late, their copies may do for a hurried read,
+        // and the wait for their silence is not to follow the wait for that.
+        if self.awaits_word && !self.is_hurried && !turn.peers.is_word_late(&self.partitions) {
+            return Outlook::OF_NEWS;
         }
         self.asked_at = turn.now;
         let route = Route::through(turn, &self.owners).for_one_of_many(turn);
@@ -500,6 +522,7 @@ impl Poll {
         {
             wanted.clear();
         }
+        self.probe_behind_late_backers(turn.peers);
         let is_short_of_voters = self.add_voters(turn.peers, &route, votes, &mut wanted);
         let first_replies = wanted.len();
         let further = self
@@ -537,6 +560,9 @@ impl Poll {
                     self.put(turn, node, &question);
                 }
             }
+        }
+        if self.awaits_word {
+            outlook = Outlook::OF_NEWS;
         }
         self.is_idle = !outlook.expects_reply;
         outlook
@@ -623,10 +649,11 @@ impl Poll {
         let is_in_reach = |node: &NodeId| peers.standing(*node, Duty::Reading) != Standing::Silent;
         let is_in_reach =
             |node: &NodeId| is_in_reach(node) && !peers.was_warming_up(*node, self.waiter.since);
+        let waits_for_all = self.waits_for_late_backers(peers);
         let may_back = |Voter { node, run }| {
             self.owners.contains(&node)
                 && !self.has_replied(node)
-                && peers.will_back(node)
+                && (waits_for_all || peers.will_back(node))
                 && is_in_reach(&node)
                 && peers.run(node).is_none_or(|it| it == run)
         };
@@ -647,6 +674,26 @@ impl Poll {
             }
         }
         wanted
+    }
+
+    /// Whether it has no voter to spare. To ask the holders of a late one would make lateness add work, and spare no wait.
+    fn waits_for_late_backers(&self, peers: &Peers) -> bool {
+        let in_reach = self.owners.iter().filter(|it| !peers.is_absent(**it));
+        self.has_holders() && !self.is_hurried && in_reach.count() <= self.quorum(self.chosen_r)
+    }
+
+    /// A backer and its holders may have died together, and the waits for their silence are to run together too.
+    fn probe_behind_late_backers(&self, peers: &mut Peers) {
+        for holder in self.holders.iter() {
+            if let Some(Voter { node, .. }) = holder.backer
+                && peers.link(node) == Standing::Late
+                && !peers.will_back(node)
+                && !self.has_replied(node)
+                && !peers.is_congested()
+            {
+                peers.probe(holder.node);
+            }
+        }
     }
 
     fn has_backed(&self, Voter { node, run }: Voter) -> bool {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use cartwheel_checker::{Request, Write};
-use cartwheel_protocol::Reads;
+use cartwheel_protocol::{Found, Reads, Reply};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Kind, Meaning, Shape, SlowLink, add, cart, millis, seconds};
 
@@ -215,6 +215,38 @@ fn only_a_first_read_waits_for_a_dead_node_to_fall_silent() {
             assert!(shown == "1 mug" && took < limit, "{shown} after {took:?}");
         }
     }
+}
+
+/// As a Redis edit does. Its holders must begin to find out who is silent while the read still waits.
+#[test]
+fn a_write_that_follows_a_first_read_as_a_cut_begins_waits_for_no_second_silence() {
+    let mut scene = scene();
+    scene.reader = scene.others[2];
+    let side = [&scene.usual[..], &scene.others].concat();
+    scene.cluster.isolate(&side);
+    let began = scene.cluster.now();
+    assert_eq!(scene.read(2).0, "nothing (degraded)");
+    scene.cluster.save(scene.reader, &scene.key, add("mug", 1));
+    let took = scene.cluster.now() - began;
+    assert!(took < seconds(2), "it took {took:?}");
+}
+
+#[test]
+fn a_hurried_first_read_gets_the_owners_copies_although_a_stand_in_has_died() {
+    let mut scene = scene();
+    let cluster = &mut scene.cluster;
+    cluster.save(scene.usual[0], &scene.key, add("mug", 1));
+    cluster.crash(scene.usual[1]);
+    let read = cartwheel_protocol::Read {
+        is_hurried: true,
+        ..cartwheel_protocol::Read::of(scene.key)
+    };
+    let began = cluster.now();
+    let reply =
+        cluster.ask_unrecorded(scene.reader, cartwheel_protocol::Request::Read(read.into()));
+    assert!(cluster.now() - began < millis(600));
+    let has_mug = |it: &Found| it.degraded && it.decoded.has_line(b"mug");
+    assert!(matches!(reply, Some(Reply::Found(it)) if has_mug(&it)));
 }
 
 #[test]

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 
 use cartwheel_ring::{NodeId, Partition};
 
-use super::{Holder, Peer, Peers};
+use super::{Holder, Peer, Peers, Standing};
 use crate::message::Id;
 use crate::serve::{Audience, Item, Scope};
 use crate::timing::serve::{HOLDERS_WORD_LIFE, INTEREST_LIFE};
@@ -98,6 +98,14 @@ impl Peers {
         self.take_interest(partition);
         self.remind_holders(partition);
         self.follows_all(partition)
+    }
+
+    /// Whether some member that must yet say what it holds of these partitions is late, and not for a full link.
+    pub fn is_word_late(&self, partitions: &[Partition]) -> bool {
+        let may_hold = |node: NodeId| partitions.iter().any(|it| self.has_in_scope(node, *it));
+        let mut awaited = self.following.awaited.iter();
+        !self.is_congested()
+            && awaited.any(|it| self.link(*it) != Standing::Prompt && may_hold(*it))
     }
 
     /// A holder that has a backer is never asked, and takes minutes to tell a crowd that it has let go. Adds read their lines until then.

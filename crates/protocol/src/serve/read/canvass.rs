@@ -100,6 +100,7 @@ impl Canvass {
             agreed_before: turn.agreement.time,
             clearance: clearance.map(Box::new),
         };
+        canvass.poll.is_hurried = manner.is_hurried;
         // Any node has a clock, though it may have no copy.
         if manner.evidence != Evidence::None {
             canvass.witnesses =
@@ -155,6 +156,9 @@ impl Canvass {
         if let Some(until) = self.poll.rests_until(turn) {
             wake.by(until);
             return Verdict::Wait;
+        }
+        if self.poll.follow_word(turn) {
+            (self.has_vouched_vote, self.leased_votes) = (false, 0);
         }
         self.poll.follow_holders(turn);
         // A lifetime counts from these clocks, and is for lines that a slow read may find only now.
