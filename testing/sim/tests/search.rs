@@ -7,8 +7,8 @@ use std::time::Duration;
 use cartwheel_sim::KnownIssue;
 use cartwheel_sim::search::{
     FIRST_EXPIRY_SEED, FIRST_FULL_CART_SEED, FIRST_LARGE_SEED, FIRST_MERGE_SEED,
-    FIRST_OLD_CONTEXT_SEED, FIRST_OUTAGE_SEED, FIRST_RENEWAL_SEED, FIRST_REVERT_SEED, Report, run,
-    run_and_mend, search,
+    FIRST_OLD_CONTEXT_SEED, FIRST_OUTAGE_SEED, FIRST_RENEWAL_SEED, FIRST_REVERT_SEED, Report,
+    UPGRADE_SEEDS, run, run_and_mend, search,
 };
 
 #[global_allocator]
@@ -253,6 +253,19 @@ fn merges_and_checkouts_leave_each_unit_in_one_place() {
             report.runs_reaching(path) >= runs,
             "the search no longer reaches {path}\n{report}"
         );
+    }
+}
+
+#[test]
+fn unfinished_upgrades_keep_the_promises() {
+    for (first, count) in [
+        (0, 200),
+        (FIRST_MERGE_SEED, 150),
+        (FIRST_OUTAGE_SEED, 50),
+        (FIRST_OLD_CONTEXT_SEED, 100),
+    ] {
+        let report = check(UPGRADE_SEEDS + first..UPGRADE_SEEDS + first + count);
+        assert!(report.runs_reaching("upgrade finished") >= 10, "{report}");
     }
 }
 

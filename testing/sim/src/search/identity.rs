@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cartwheel_protocol::Time;
 
-use super::{FIRST_LARGE_SEED, FIRST_REVERT_SEED, World};
+use super::{FIRST_LARGE_SEED, FIRST_REVERT_SEED, UPGRADE_SEEDS, World};
 use crate::cluster::Standing;
 use crate::{Cluster, Host, Revert, any_duration, millis, seconds};
 
@@ -57,7 +57,8 @@ impl World {
     fn take_snapshot(&mut self, host: Host, revert: Revert, at_any_moment: bool) {
         // A node that is reverted unseen together with its witness is a known defect.
         let overlaps = self.cluster.now() <= self.snapshots.last_revert;
-        let has_any_reverts = (FIRST_REVERT_SEED..FIRST_LARGE_SEED).contains(&self.seed);
+        let has_any_reverts =
+            (FIRST_REVERT_SEED..FIRST_LARGE_SEED).contains(&(self.seed % UPGRADE_SEEDS));
         if !self.cluster.can_snapshot_machine(host)
             || (has_any_reverts && overlaps)
             || self.snapshots.taken >= MOST_SNAPSHOTS

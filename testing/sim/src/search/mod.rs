@@ -16,8 +16,7 @@ mod tasks;
 use std::time::Duration;
 
 use cartwheel_checker::Coverage;
-use cartwheel_protocol::Reads;
-use cartwheel_protocol::Time;
+use cartwheel_protocol::{Level, OLDEST_PEER_VERSION, Reads, Time};
 use fastrand::Rng;
 
 use expiry::Expiring;
@@ -59,6 +58,9 @@ pub const FIRST_RENEWAL_SEED: u64 = 4_000_000_000_000;
 
 /// Seeds from here on also remove lines with contexts that were read seconds before, so that deadlines are given and pass meanwhile.
 pub const FIRST_OLD_CONTEXT_SEED: u64 = 4_500_000_000_000;
+
+/// Added to any of those seeds, this begins its run at the last release's level. Half of such runs finish the upgrade among their faults.
+pub const UPGRADE_SEEDS: u64 = 10_000_000_000_000;
 
 /// What one seed reached.
 pub struct Run {
@@ -188,10 +190,15 @@ fn pick<T: Clone>(rng: &mut Rng, among: &[T]) -> T {
 
 impl World {
     /// A cluster, with all that is to happen to it planned.
-    fn new(seed: u64, trace: bool) -> Self {
+    fn new(whole_seed: u64, trace: bool) -> Self {
+        let (is_upgrading, seed) = (whole_seed >= UPGRADE_SEEDS, whole_seed % UPGRADE_SEEDS);
         let mut rng = Rng::with_seed(seed);
         let shape = Shape {
             trace,
+            level: match is_upgrading {
+                true => Level::of_wire_version(OLDEST_PEER_VERSION),
+                false => Level::NEWEST,
+            },
             ..any_shape(&mut rng)
         };
         // Not drawn from `rng`, so that the other seeds name the runs that they did before there were leases.
@@ -220,7 +227,7 @@ impl World {
             },
         };
         if trace {
-            println!("seed {seed}: {shape:?}");
+            println!("seed {whole_seed}: {shape:?}");
         }
         let mut cluster = Cluster::new(shape, rng.u64(..));
         // Now and then the trouble starts before the cluster is even founded.
@@ -266,7 +273,7 @@ impl World {
         let end = cluster.now() + length;
         let snapshots = Snapshots::default();
         let mut world = World {
-            seed,
+            seed: whole_seed,
             end,
             snapshots,
             cluster,
@@ -294,6 +301,13 @@ impl World {
         }
         if seed >= FIRST_OLD_CONTEXT_SEED {
             world.plan_old_contexts(length);
+        }
+        if is_upgrading && world.rng.bool() {
+            let delay = world.any_time_in(length);
+            world.after(delay, |world| {
+                world.cluster.count_fault("upgrade finished");
+                world.cluster.finish_upgrade();
+            });
         }
         world
     }
