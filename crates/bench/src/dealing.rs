@@ -1,23 +1,33 @@
-//! Which lane sends which carts' requests. Every shard works this out alone, and no cart may fall to two.
+//! Which lane sends which carts' requests. No cart may fall to two, since each lane checks its carts against its own writes.
+//!
+//! Shards can be told different owners, as when a node is down or joining. So only the first deals by owner, and it leaves its deal
+//! in the cluster for the others, and for any later run on the same carts.
 
 use std::collections::BTreeMap;
 use std::thread;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use cartwheel_admin_client::Client;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 use crate::options::Load;
 use crate::request::CartId;
 use crate::ring::Ring;
 use crate::workload::Ranks;
 
-/// The carts of each of this shard's lanes.
-pub fn deal(load: &Load, ring: &Ring) -> Result<Vec<Ranks>> {
+const PATIENCE_WITH_FIRST_SHARD: Duration = Duration::from_secs(120);
+
+/// The carts of each of this shard's lanes. `node` is any of the cluster's.
+pub fn deal(load: &Load, ring: &Ring, node: &Client) -> Result<Vec<Ranks>> {
     let (lanes, end) = (load.shard.count * load.threads, load.carts());
     let own = (0..load.threads).map(|thread| load.shard.index + load.shard.count * thread);
     if !load.by_owner {
         return Ok(own.map(|lane| Ranks::in_turn(lane, lanes, end)).collect());
     }
-    let lane_of = lanes_of_partitions(ring, lanes)?;
+    let lane_of = shared_deal(load, ring, lanes, node)?;
     let pick = |lane| {
         let is_own = |&rank: &u64| lane_of[CartId::new(load.seed, rank).partition()] == lane;
         let dealt = (0..end).filter(is_own).collect();
@@ -30,6 +40,40 @@ pub fn deal(load: &Load, ring: &Ring) -> Result<Vec<Ranks>> {
             .map(|picker| picker.join().expect("picking does not panic"))
             .collect()
     }))
+}
+
+/// Each partition's lane, as the first shard dealt them.
+fn shared_deal(load: &Load, ring: &Ring, lanes: u64, node: &Client) -> Result<Vec<u64>> {
+    #[derive(Deserialize)]
+    struct Object {
+        versions: Vec<Version>,
+    }
+    #[derive(Deserialize)]
+    struct Version {
+        value: String,
+    }
+
+    let path = format!("/v1/objects/bench-{}-deal-to-{lanes}", load.seed);
+    let began = Instant::now();
+    loop {
+        match &node.get::<Object>(&path)?.versions[..] {
+            [] if load.shard.index == 0 => {
+                let lane_of = lanes_of_partitions(ring, lanes)?;
+                node.send::<IgnoredAny>("PUT", &path, &[], &serde_json::to_vec(&lane_of)?)?;
+                return Ok(lane_of);
+            }
+            [] if began.elapsed() < PATIENCE_WITH_FIRST_SHARD => {
+                thread::sleep(Duration::from_millis(200));
+            }
+            [] => bail!("--by-owner needs shard 0 to start, with the same seed and threads"),
+            [deal] => {
+                return Ok(serde_json::from_slice(
+                    &BASE64_STANDARD.decode(&deal.value)?,
+                )?);
+            }
+            _ => bail!("this seed's carts were dealt twice; use a new --seed"),
+        }
+    }
 }
 
 /// Gives each lane as many of the first data center's owners. Their mirrors own the same partitions in the others.
@@ -82,17 +126,12 @@ mod tests {
     }
 
     #[test]
-    fn by_owner_each_cart_falls_to_one_lane_and_a_lane_has_few_owners() {
-        let mut all = Vec::new();
-        for shard in 0..4 {
-            let flags = format!("--by-owner --seed 7 --carts 5000 --threads 2 --shard {shard}/4");
-            for ranks in deal(&Load::from_flags(&flags).unwrap(), &ring(shard)).unwrap() {
-                let owner = |&rank: &u64| CartId::new(7, rank).partition() % 16;
-                assert_eq!(BTreeSet::from_iter(ranks.dealt.iter().map(owner)).len(), 2);
-                all.extend_from_slice(&ranks.dealt);
-            }
+    fn each_lane_has_few_owners_in_whatever_order_they_were_met() {
+        let lane_of = lanes_of_partitions(&ring(0), 8).unwrap();
+        for lane in 0..8 {
+            let dealt = (0..PARTITIONS).filter(|&partition| lane_of[partition] == lane);
+            assert_eq!(BTreeSet::from_iter(dealt.map(|it| it % 16)).len(), 2);
         }
-        all.sort_unstable();
-        assert_eq!(all, Vec::from_iter(0..5000));
+        assert_eq!(lanes_of_partitions(&ring(3), 8).unwrap(), lane_of);
     }
 }

@@ -160,8 +160,8 @@ impl Bench {
         load.validate()?;
         rlimit::increase_nofile_limit(u64::MAX)?;
         let survey = Arc::new(Survey::new(load.token.clone(), load.tls.clone()));
-        let (ring, status) = survey.discover(seeds)?;
-        let ranks = dealing::deal(load, &ring)?;
+        let (ring, status, seed) = survey.discover(seeds)?;
+        let ranks = dealing::deal(load, &ring, &seed)?;
         let ring = Arc::new(Mutex::new(Arc::new(ring)));
         let lookout = (load.workload == Workload::Shop)
             .then(|| Lookout::start(survey.clone(), ring.clone(), status.replicas));
@@ -322,7 +322,7 @@ impl Bench {
 
 /// The name of each partition's owner in each data center, as stock clients are told.
 pub fn owners(seeds: &[impl ToString]) -> Result<Vec<String>> {
-    let (ring, _) = Survey::new(None, None).discover(seeds)?;
+    let (ring, ..) = Survey::new(None, None).discover(seeds)?;
     ensure!(
         ring.dcs.iter().all(|dc| !dc.owners.is_empty()),
         "a data center gave no list of slots"

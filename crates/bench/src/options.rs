@@ -100,7 +100,7 @@ pub struct Load {
 
     // Gains fewer packets in a large cluster, where a thread otherwise sends each request in one of its own. Off because a
     // shop's servers are seldom so sorted. Turn it on when packets are dear. See journal/where-the-time-goes.md.
-    /// Give each thread the carts of a few owners, so that its requests travel together. The ring must not change while shards start.
+    /// Give each thread the carts of a few owners, so that its requests travel together. The other shards wait for shard 0 to deal them.
     #[arg(long)]
     pub by_owner: bool,
 

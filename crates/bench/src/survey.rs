@@ -18,6 +18,7 @@ use crate::wire::redis::{self, Redis, SlotRange};
 use crate::wire::{Undecoded, Wire};
 
 pub const TIMEOUT: Duration = Duration::from_secs(1);
+const TIMEOUT_IN_A_FAULT: Duration = Duration::from_secs(10);
 const SCRAPING_THREADS: usize = 32;
 
 pub struct Survey {
@@ -30,8 +31,8 @@ impl Survey {
         Self { token, tls }
     }
 
-    /// The first view of the cluster, through any one of these nodes.
-    pub fn discover(&self, seeds: &[impl ToString]) -> Result<(Ring, Status)> {
+    /// The first view of the cluster, through any one of these nodes, and a client of that one.
+    pub fn discover(&self, seeds: &[impl ToString]) -> Result<(Ring, Status, Client)> {
         let mut failure = anyhow!("give the HTTP address of a node with --addr");
         for seed in seeds
             .iter()
@@ -44,7 +45,10 @@ impl Survey {
                 .trim_start_matches("https://")
                 .trim_end_matches('/');
             match self.client(host).status() {
-                Ok(status) => return Ok((self.first_ring(&status)?, status)),
+                Ok(status) => {
+                    let patient = self.client_within(host, TIMEOUT_IN_A_FAULT);
+                    return Ok((self.first_ring(&status)?, status, patient));
+                }
                 Err(error) => {
                     failure =
                         error.context(format!("no status from {seed}; is the cluster running?"))
@@ -152,9 +156,13 @@ impl Survey {
     }
 
     fn client(&self, host: &str) -> Client {
+        self.client_within(host, TIMEOUT)
+    }
+
+    fn client_within(&self, host: &str, timeout: Duration) -> Client {
         let client = match &self.tls {
-            Some(tls) => Client::over_tls(host, &tls.trust, TIMEOUT),
-            None => Client::new(host, TIMEOUT),
+            Some(tls) => Client::over_tls(host, &tls.trust, timeout),
+            None => Client::new(host, timeout),
         };
         client.with_token(self.token.clone())
     }

@@ -134,3 +134,24 @@ fn flags_that_hash_commands_have_no_place_for_are_refused() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn shards_that_are_told_different_owners_share_no_cart() -> Result<()> {
+    let mut cluster = six_nodes(Links::REGIONAL, 2)?;
+    let shard = |cluster: &Cluster, index: u64| {
+        let flags = format!("--by-owner --seed 7 --carts 2000 --threads 1 --shard {index}/3");
+        let load = Load::from_flags(&format!("{flags} --rate 300 --warm-up 0 --seconds 1"))?;
+        Bench::preload(&[cluster.node("east-1").http_addr], &load)
+    };
+    let first = shard(&cluster, 0)?;
+    cluster.join("central")?;
+    cluster.settle()?;
+    let mut audited = 0;
+    for bench in [first, shard(&cluster, 1)?, shard(&cluster, 2)?] {
+        let counts = run(bench)?.tally.counts;
+        assert_eq!(counts.wrong, 0);
+        audited += counts.audited_carts;
+    }
+    assert_eq!(audited, 2000);
+    Ok(())
+}
