@@ -9,6 +9,7 @@ import sys
 import time
 from typing import Any
 from urllib.error import HTTPError
+from urllib.parse import quote
 from urllib.request import urlopen
 
 SCHEMA = """
@@ -43,10 +44,21 @@ def note(page: Any, state: sqlite3.Connection) -> None:
     state.execute("replace into place values (0, ?)", (page["cursor"],))
 
 
-def remind(patience: float, state: sqlite3.Connection) -> None:
-    due = state.execute("update waiting set since = null where since < ? returning cart, items", (time.time() - patience,))
-    for cart, items in due.fetchall():
-        print(f"{cart} has left {items}", flush=True)
+def is_still_there(node: str, cart: str) -> bool:
+    """The feed has only what its node can reach, and she may have bought elsewhere. A strict read fails rather than miss that."""
+    try:
+        with urlopen(f"http://{node}/v1/carts/{quote(cart, safe='')}?strict=true", timeout=30) as answer:
+            return bool(json.load(answer)["items"])
+    except OSError as error:
+        print(f"will ask again: {error}", file=sys.stderr)
+        return False
+
+
+def remind(node: str, patience: float, state: sqlite3.Connection) -> None:
+    for cart, items in state.execute("select cart, items from waiting where since < ?", (time.time() - patience,)).fetchall():
+        if is_still_there(node, cart):
+            state.execute("update waiting set since = null where cart = ?", (cart,))
+            print(f"{cart} has left {items}", flush=True)
 
 
 def follow(node: str, patience: float, state: sqlite3.Connection) -> None:
@@ -60,7 +72,7 @@ def follow(node: str, patience: float, state: sqlite3.Connection) -> None:
         with state:
             note(page, state)
             if page["caught_up"]:
-                remind(patience, state)
+                remind(node, patience, state)
         if page["caught_up"]:
             time.sleep(0.5)
 

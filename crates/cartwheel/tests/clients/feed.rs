@@ -1,7 +1,8 @@
 //! The change feed gives the last state of every cart.
 
 use std::collections::BTreeMap;
-use std::time::SystemTime;
+use std::thread::sleep;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail, ensure};
 use cartwheel_harness::Cluster;
@@ -376,6 +377,26 @@ fn the_storefronts_job_reminds_of_an_abandoned_cart_and_not_of_an_ordered_one() 
         redis.call(command)?;
     }
     let mut job = start()?;
+    assert_eq!(job.hear()?, "bob has left 2 × mug");
+    redis.call("HSET cy pen 1")?;
+    assert_eq!(job.hear()?, "cy has left 1 × pen");
+    Ok(())
+}
+
+#[test]
+fn the_storefronts_job_reminds_nobody_who_has_bought_beyond_a_cut() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let mut redis = redis(&cluster)?;
+    let (mut job, node) = (with_client("python"), cluster.node("west-1").http_addr);
+    job.args(["examples/storefront/abandoned.py", &node.to_string(), "5"]);
+    let mut job = Program::start(job.arg(cluster.dir().join("reminders.db")))?;
+    assert_eq!(job.hear()?, "Following the carts");
+    redis.pipeline(&["HSET ada tea 1", "HSET bob mug 2"])?;
+    sleep(Duration::from_secs(1));
+    cluster.cut_off(&["west-1"])?;
+    redis.call("CART.TAKE ada ID 1")?;
+    sleep(Duration::from_secs(12));
+    cluster.heal()?;
     assert_eq!(job.hear()?, "bob has left 2 × mug");
     redis.call("HSET cy pen 1")?;
     assert_eq!(job.hear()?, "cy has left 1 × pen");
