@@ -122,8 +122,8 @@ impl Context {
 
     /// The same, in place.
     pub fn update(&mut self, news: &Row) {
+        self.caveats = self.caveats_after(news);
         self.row.merge_in(&Self::of(news).row);
-        self.caveats = self.caveats.updated(news);
     }
 
     pub fn has_seen_any(&self, span: Span) -> bool {

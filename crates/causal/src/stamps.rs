@@ -43,6 +43,12 @@ impl Stamp {
         self.born >= Some(Timestamp(Self::BEYOND_CLOCKS))
     }
 
+    /// Least for the write that gives its line an id. The writes of one merge have one time, and of those the ones with names come
+    /// first, since their twins have other dots.
+    fn seniority(&self) -> impl Ord + use<> {
+        (self.made, Reverse(self.name))
+    }
+
     /// As their writes were made.
     fn order(&self) -> impl Ord + use<> {
         (self.made, Reverse(self.born), self.name, self.is_amended)
@@ -263,18 +269,16 @@ impl Row {
         latest.filter(|_| flags != 0 && is_plain).map(Timestamp)
     }
 
-    /// The time, the first dot and the name of each line's oldest write. The time is 0 if it is not known. The writes of one merge
-    /// have one time, and of those the ones with names come first, since their twins have other dots.
+    /// The time, the first dot and the name of each line's oldest write. The time is 0 if it is not known.
     pub fn oldest_writes(&self) -> BTreeMap<&[u8], (Timestamp, Dot, Option<NonZeroU64>)> {
         let mut oldest = BTreeMap::new();
         for (field, span, stamp) in self.live_stamps() {
-            let Stamp { made, name, .. } = stamp.unwrap_or_default();
-            let write = (made, span.first(), name);
+            let write = (stamp.unwrap_or_default(), span.first());
             let known = oldest.entry(field).or_insert(write);
-            let order = |(made, dot, name): &(_, _, Option<_>)| (*made, Reverse(*name), *dot);
-            *known = std::cmp::min_by_key(write, *known, order);
+            *known = std::cmp::min_by_key(write, *known, |it| (it.0.seniority(), it.1));
         }
-        oldest
+        let told = |(field, (stamp, dot)): (_, (Stamp, _))| (field, (stamp.made, dot, stamp.name));
+        oldest.into_iter().map(told).collect()
     }
 
     /// This row, with the stamp that `choose` gives for each of its [`live_stamps`](Self::live_stamps).
@@ -372,10 +376,15 @@ impl Row {
             return;
         }
         let (mut cursor, mut pieces) = (Cursor(&self.stamps.0), SmallVec::<[_; 48]>::new());
+        // What a checkout hides is thinned apart, since the next checkout's id comes from the first of the rest.
+        let sold = self.hidden_by_takings();
+        let mut sold = Cursor(&sold.runs);
         for &Run { mut span, state } in self.runs.iter().filter(|it| is_wanted(it.state)) {
-            while let Some((dots, stamp)) = cursor.split_off(&mut span) {
-                if let Some(stamp) = stamp {
-                    pieces.push((state, dots, stamp));
+            while let Some((mut dots, stamp)) = cursor.split_off(&mut span) {
+                while let Some(stamp) = stamp
+                    && let Some((dots, sale)) = sold.split_off(&mut dots)
+                {
+                    pieces.push(((state, sale.is_some()), dots, stamp));
                 }
             }
         }
@@ -421,7 +430,7 @@ fn thin(stamps: &mut [(&Flat, Stamp)]) {
         latest.max(it.born)
     });
     let birth = |it: &(&Flat, Stamp)| (it.1.born, it.1.is_amended);
-    stamps.sort_by_key(birth);
+    stamps.sort_by_key(|it| (birth(it), it.1.seniority()));
     for of_one_birth in stamps.chunk_by_mut(|a, b| birth(a) == birth(b)) {
         join_the_middle(of_one_birth, MOST_OF_ONE_BIRTH);
     }

@@ -4,7 +4,8 @@ mod cart;
 
 use cart::{Cart, add, remove, set};
 use cartwheel_causal::{
-    Carts, Change, Context, Line, Plan, Row, Selection, Signer, Terms, Value, details_of,
+    Carts, Change, Context, Line, Plan, Row, Selection, Signer, Taking, Terms, Timestamp, Value,
+    details_of,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -112,8 +113,16 @@ enum Edit {
     Merge(Terms, bool),
 }
 
-fn edit() -> impl Strategy<Value = Edit> {
-    let changes = prop_oneof![
+fn own_edit() -> impl Strategy<Value = Vec<Change>> {
+    prop_oneof![
+        4 => changes(),
+        1 => Just(vec![Change::Clear]),
+        1 => (1..4u32).prop_map(|it| vec![Change::Clear, add("mug", it)]),
+    ]
+}
+
+fn changes() -> impl Strategy<Value = Vec<Change>> {
+    prop_oneof![
         3 => (1..4u32).prop_map(|it| vec![add("mug", it)]),
         1 => (1..4u32, 0..3u32).prop_map(|(n, cents)| vec![add("mug", n), price(cents)]),
         2 => (-2..6i64).prop_map(|it| vec![set("mug", it)]),
@@ -121,14 +130,17 @@ fn edit() -> impl Strategy<Value = Edit> {
         1 => "gift|plain".prop_map(|it| vec![set("mug", it)]),
         1 => Just(vec![remove("mug")]),
         2 => Just(vec![remove("mug"), Change::Remove { field: details_of(b"mug") }]),
-    ];
+    ]
+}
+
+fn edit() -> impl Strategy<Value = Edit> {
     let terms = (0..3).prop_map(|it| Terms {
         takes_larger: it == 1,
         plain: (it == 2).then(|| b"mug"[..].into()).into_iter().collect(),
         items: None,
     });
     prop_oneof![
-        7 => changes.prop_map(Edit::Changes),
+        7 => changes().prop_map(Edit::Changes),
         2 => (1..4u32).prop_map(Edit::Lower),
         2 => (terms, any::<bool>()).prop_map(|(terms, again)| Edit::Merge(terms, again)),
     ]
@@ -194,5 +206,42 @@ proptest! {
                 );
             }
         }
+    }
+
+    /// One side of a cut has checked out what it had, and the other has gone on editing.
+    #[test]
+    fn a_fresh_context_buys_all_that_shows_beside_what_was_sold(
+        edits in vec((edit(), any::<u8>()), 1..6),
+        sold_bits: u8,
+    ) {
+        let deltas = deltas(&edits);
+        let sold = copy_of(&deltas, sold_bits);
+        let record = Taking::recording(&[1; 16], &take(&sold, &sold), Timestamp(0));
+        let record = Cart::default().write(50, &Row::default(), &[record]);
+        let page = copy_of(&deltas, u8::MAX).merge(&record).hiding_moves().into_owned();
+        let contents = page.only_fields([&b"mug"[..], &details_of(b"mug")].into_iter());
+        let selection = Selection {
+            context: Some(Context::of(&page).with_caveats(&page)),
+            ..Selection::default()
+        };
+        let taken = selection.among(contents, &page, &[0; 16]);
+        prop_assert_eq!(line(&taken)[0], line(&page)[0], "{:?}", page);
+    }
+
+    #[test]
+    fn with_no_rival_an_updated_context_buys_all_that_shows(
+        mut edits in vec((edit(), any::<u8>()), 1..6),
+        own in vec(own_edit(), 1..4),
+    ) {
+        // After a merge, her edit can bring out a guest's value that she has not seen.
+        edits.retain(|it| !matches!(it.0, Edit::Merge(..)));
+        let mut cart = Cart::default();
+        cart.row = copy_of(&deltas(&edits), u8::MAX);
+        let mut context = Context::of(&cart.row).with_caveats(&cart.row);
+        for changes in &own {
+            context.update(&cart.write(50, &cart.row.clone(), changes));
+        }
+        let taken = take_with(context, &cart.row);
+        prop_assert_eq!(line(&taken)[0], line(&cart.row)[0], "{:?}", cart.row);
     }
 }

@@ -1,6 +1,6 @@
 //! Stamps merge, encode and end with their dots.
 
-use cartwheel_causal::{Context, Lane, Row, Span, Stamp, Timestamp};
+use cartwheel_causal::{Assignment, Change, Context, Lane, Row, Span, Stamp, Taking, Timestamp};
 use fastrand::Rng;
 
 fn span(lane: u64, start: u64, end: u64) -> Span {
@@ -114,4 +114,54 @@ fn two_writes_with_the_same_dots_keep_their_own_stamps() {
     );
     times.sort_unstable();
     assert_eq!(times, [(&b"mug"[..], 1), (b"pen", 2)]);
+}
+
+#[test]
+fn thinning_leaves_a_line_the_write_that_names_it() {
+    let mut random = Rng::with_seed(0);
+    for _ in 0..20_000 {
+        let mut adds = Vec::from_iter((0..random.u64(4..9)).map(|place| {
+            let born = random.choice([None, Some(0), Some(1)]).unwrap();
+            add(
+                b"mug",
+                span(1, place, place + 1),
+                random.u64(1..4),
+                born,
+                false,
+            )
+            .stamping(|_, _, it| {
+                let name = random.u64(..4).try_into().ok();
+                Some(Stamp { name, ..it? })
+            })
+        }));
+        let row = Row::merge_all(&mut adds);
+        let id = |row: &Row| {
+            let (_, dot, name) = row.oldest_writes()[&b"mug"[..]];
+            name.ok_or(dot)
+        };
+        assert_eq!(id(&row.clone().thinning_stamps()), id(&row), "{row:?}");
+    }
+}
+
+#[test]
+fn so_it_does_behind_units_that_a_checkout_hides() {
+    let click = |place: u64| {
+        add(b"mug", span(1, place, place + 1), place, Some(0), false).stamping(|_, _, it| {
+            let name = (1 + place).try_into().ok();
+            Some(Stamp { name, ..it? })
+        })
+    };
+    let sold = click(0).merge(&click(1));
+    let Change::Set { field, value } = Taking::recording(&[1; 16], &sold, Timestamp(2)) else {
+        panic!("a record is a value");
+    };
+    let (timestamp, value) = (Timestamp(2), &value[..]);
+    let record = Row::assigning(&field, Assignment { timestamp, value }, span(2, 0, 1));
+    let cart = (2..9).fold(sold.merge(&record), |cart, place| {
+        cart.merge(&click(place)).thinning_stamps()
+    });
+    assert_eq!(
+        cart.hiding_moves().oldest_writes()[&b"mug"[..]].2,
+        3.try_into().ok()
+    );
 }

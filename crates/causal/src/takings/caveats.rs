@@ -26,21 +26,35 @@ impl Caveats {
     pub fn from_bytes(bytes: &[u8]) -> Self {
         Self(bytes.as_chunks().0.as_chunks().0.to_vec())
     }
+}
 
-    /// Whether a field shows in `part` what it did. `None` if it has no caveat.
-    pub fn agree_with(&self, part: &Row, field: &[u8]) -> Option<bool> {
-        let name = (!self.0.is_empty()).then(|| name(field))?;
-        self.0.binary_search_by_key(&name, |it| it[0]).ok()?;
-        let value = part.line(field).as_ref().map(Line::value);
-        Some(self.0.binary_search(&[name, shown(value)]).is_ok())
+impl Context {
+    /// Whether a field shows in `part` what it did. `None` if it has no caveat, or its client has since removed it.
+    pub(crate) fn agrees_with(&self, part: &Row, field: &[u8]) -> Option<bool> {
+        let all = &self.caveats.0;
+        let name = (!all.is_empty() && self.has_field(field)).then(|| name(field))?;
+        let own = all[all.partition_point(|it| it[0] < name)..].iter();
+        let line = part.line(field);
+        let shown = u32::from_be_bytes(shown(line.as_ref().map(Line::value)));
+        // Her own adds have raised the caveat, though a line with a text shows none of them.
+        let hidden_units = line.filter(|it| it.sum().is_none()).map_or(0, |_| {
+            let line = part.only_fields([field].into_iter());
+            let units = line.live_runs().filter(|it| it.0.kind == Kind::Units);
+            units.map(|it| it.1.units()).sum()
+        });
+        own.take_while(|it| it[0] == name)
+            .map(|it| u64::from(u32::from_be_bytes(it[1]).wrapping_sub(shown)) <= hidden_units)
+            .reduce(|a, b| a || b)
     }
 
-    /// As they are after the client's own write. A field that it has replaced needs none, and one that it has added to shows more.
-    pub fn updated(&self, news: &Row) -> Self {
-        let mut all = self.0.clone();
-        for label in news.labels.iter().filter(|_| !self.0.is_empty()) {
+    /// Its caveats after its client's own write. A field that she has replaced or begun again needs none, and one that she has added to
+    /// shows more. A removal does not name its fields, so their caveats stay until a write does.
+    pub(crate) fn caveats_after(&self, news: &Row) -> Caveats {
+        let mut all = self.caveats.0.clone();
+        for label in news.labels.iter().filter(|_| !self.caveats.0.is_empty()) {
             let name = name(label.field);
-            if label.kind == Kind::Superseded {
+            let begins_again = || self.dots_in([label.field]).without(&news.dead()).is_empty();
+            if label.kind == Kind::Superseded || begins_again() {
                 all.retain(|it| it[0] != name);
             } else if label.kind == Kind::Units && news.assignments(label.field).next().is_none() {
                 let added = news.quantity(label.field) as u32;
@@ -50,11 +64,9 @@ impl Caveats {
             }
         }
         all.sort_unstable();
-        Self(all)
+        Caveats(all)
     }
-}
 
-impl Context {
     /// This context of `cart`, with its caveats. Only a checkout needs them, and only level 13 can read them.
     #[must_use]
     pub fn with_caveats(mut self, cart: &Row) -> Self {

@@ -43,8 +43,8 @@ impl Selection {
                 let details = details_of(field);
                 let has_details = || described.contains(&*details) || !context.has_field(&details);
                 !([field, &details].iter()).any(|it| behind.contains(&*short_name(it)))
-                    && context.caveats.agree_with(&seen, field) != Some(false)
-                    && (context.caveats.agree_with(&seen, &details)).unwrap_or_else(has_details)
+                    && context.agrees_with(&seen, field) != Some(false)
+                    && (context.agrees_with(&seen, &details)).unwrap_or_else(has_details)
             })
         };
         // The fields of another type make sense only together.
