@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::files;
+use crate::seal::Seal;
 use crate::sectors::BadSectors;
 
 /// The file's name. As a flaw, it says that a salvage could not show that no table is missing.
@@ -22,6 +23,8 @@ pub struct Inventory {
     /// The tables hold every commit up to this one. Zero in an inventory of format 4, which does not say.
     pub last_commit: u64,
     pub tables: Vec<String>,
+    /// Release 0.4.0 writes none, and passes over it.
+    pub seal: Option<Seal>,
 }
 
 pub fn is_table(name: &str) -> bool {
@@ -32,10 +35,12 @@ pub fn write(
     folder: &Path,
     last_commit: u64,
     tables: impl IntoIterator<Item = PathBuf>,
+    seal: Option<Seal>,
 ) -> io::Result<()> {
     let line = |table: PathBuf| format!("{}\n", table.file_name().unwrap_or_default().display());
     let names = String::from_iter(tables.into_iter().map(line));
-    let text = format!("{COMMIT}{last_commit}\n{names}");
+    let seal = seal.map_or(String::new(), |it| format!("{it}\n"));
+    let text = format!("{COMMIT}{last_commit}\n{names}{seal}");
     let partial = folder.join(INVENTORY).with_added_extension("partial");
     fs::write(&partial, format!("{}\n{text}", checksum(&text)))?;
     files::sync(&partial)?;
@@ -56,6 +61,7 @@ pub fn read(folder: &Path) -> Option<Inventory> {
             .filter(|line| is_table(line))
             .map(String::from)
             .collect(),
+        seal: text.lines().find_map(Seal::parse),
     })
 }
 

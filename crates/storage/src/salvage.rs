@@ -184,6 +184,7 @@ fn note_missing_tables(
     if let Some(Inventory {
         last_commit,
         tables: mut missing,
+        ..
     }) = inventory::read(damaged)
     {
         missing.retain(|name| !present.contains(&damaged.join(name)));

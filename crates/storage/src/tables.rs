@@ -23,6 +23,7 @@ use crate::buffer::{Buffer, Change, Scanned};
 use crate::engine::Options;
 use crate::files::{self, failed};
 use crate::inventory::{self, is_table};
+use crate::seal::Sealer;
 use crate::table_file;
 
 /// The empty key is ours. It holds the [`Mark`].
@@ -81,6 +82,7 @@ pub struct Tables {
     never_waiting: ReadOptions,
     /// RocksDB's count of changes when the inventory was last written. `None` until it has been.
     inventoried: Mutex<Option<u64>>,
+    sealer: Mutex<Sealer>,
 }
 
 impl Drop for Tables {
@@ -110,18 +112,14 @@ impl Tables {
     /// Changes nothing. A real open deletes the tables that the manifest does not list, and takes a
     /// manifest that was cut short for a whole one.
     pub fn open_read_only(folder: &Path, options: &Options) -> Result<Self, DiskError> {
-        Self::around(options, |tuning| {
-            DB::open_for_read_only(&tuning, folder, false)
-                .map_err(|error| classify_opening(folder, error))
-        })
+        Self::around(options, |tuning| open_sealed(&tuning, folder))
     }
 
     /// The same, though tables may be missing. A read that needs one fails and names it, and succeeds once it is there.
     pub fn open_incomplete(folder: &Path, options: &Options) -> Result<Self, DiskError> {
         Self::around(options, |mut tuning| {
             tuning.set_paranoid_checks(false);
-            DB::open_for_read_only(&tuning, folder, false)
-                .map_err(|error| classify_opening(folder, error))
+            open_sealed(&tuning, folder)
         })
     }
 
@@ -143,6 +141,7 @@ impl Tables {
             waiting: ReadOptions::default(),
             never_waiting: never_waiting(),
             inventoried: Mutex::default(),
+            sealer: Mutex::default(),
         };
         tables.size_cache();
         Ok(tables)
@@ -281,7 +280,8 @@ impl Tables {
         if *inventoried != version {
             let last_commit = self.last_commit();
             let tables = self.files()?.into_iter().map(|(path, _)| path);
-            inventory::write(self.db.path(), last_commit, tables).map_err(failed)?;
+            let seal = self.sealer.lock().seal(self.db.path()).map_err(failed)?;
+            inventory::write(self.db.path(), last_commit, tables, seal).map_err(failed)?;
             *inventoried = version;
         }
         Ok(())
@@ -354,8 +354,9 @@ impl Tables {
         Checkpoint::new(&self.db)
             .and_then(|checkpoint| checkpoint.create_checkpoint(folder))
             .map_err(classify)?;
+        let seal = Sealer::default().seal(folder).map_err(failed)?;
         files::list(folder, is_table)
-            .and_then(|tables| inventory::write(folder, self.last_commit(), tables))
+            .and_then(|tables| inventory::write(folder, self.last_commit(), tables, seal))
             .map_err(failed)
     }
 
@@ -380,6 +381,18 @@ impl Tables {
             .flatten()
             .and_then(|value| value.parse().ok())
             .unwrap_or(0)
+    }
+}
+
+/// Opens them to be read, unless the manifest has lost something since the inventory was taken.
+fn open_sealed(tuning: &rocksdb::Options, folder: &Path) -> Result<DB, DiskError> {
+    let db = DB::open_for_read_only(tuning, folder, false)
+        .map_err(|error| classify_opening(folder, error))?;
+    match inventory::read(folder).and_then(|it| it.seal) {
+        Some(seal) if seal.is_broken_in(folder).map_err(failed)? => Err(DiskError::Damaged(
+            "the manifest of the tables is cut short or altered".into(),
+        )),
+        _ => Ok(db),
     }
 }
 

@@ -19,6 +19,11 @@ const STEP_BYTES: usize = 4 << 20;
 ///
 /// A node that is started on such a copy would salvage it, or take it for an empty disk, and trust others to have the rest.
 pub fn verify(root: &Path) -> Result<(), DiskError> {
+    verify_while(root, || true)
+}
+
+/// The same, but it also fails soon after it is no longer wanted.
+pub fn verify_while(root: &Path, is_wanted: impl Fn() -> bool + Sync) -> Result<(), DiskError> {
     let check = || {
         give_way();
         let folder = engine_in(root)?;
@@ -28,7 +33,11 @@ pub fn verify(root: &Path) -> Result<(), DiskError> {
             .unbroken_after(tables.mark()?.last_commit)
             .map_err(DiskError::Damaged)?;
         let mut scrub = Scrub::default();
-        while !scrub.step(&tables, STEP_BYTES)?.finished_pass {}
+        while !scrub.step(&tables, STEP_BYTES)?.finished_pass {
+            if !is_wanted() {
+                return Err(DiskError::Failed("the check was called off".into()));
+            }
+        }
         Ok(())
     };
     thread::scope(|threads| threads.spawn(check).join()).expect("a check does not panic")

@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use cartwheel_disk::{Batch, Disk, Edit, Fill};
 use cartwheel_storage::Storage;
 
-use crate::fixture::{Entries, Node, everything, key, open_with_buffer, rows, value};
+use crate::fixture::{
+    Entries, Node, everything, key, open_with_buffer, rows, size, truncate, value,
+};
 
 const SHIPPED: u32 = 1000;
 
@@ -94,4 +96,43 @@ fn a_table_that_a_crash_left_half_written_is_deleted() {
     std::fs::write(&draft, "a cart").unwrap();
     node.open();
     assert!(!draft.exists());
+}
+
+/// Such a manifest still opens, and its tables still have the last commit.
+#[test]
+fn a_fill_outlasts_any_damage_to_its_record_in_the_manifest() {
+    let mut node = Node::new();
+    let storage = node.open();
+    node.commit(&storage, rows([500], 1));
+    storage.erase().unwrap();
+    let before = size(&node.files("MANIFEST")[0]);
+    fill(&storage, 0..100, true);
+    let expected = everything(&storage).unwrap();
+    let backup = tempfile::tempdir().unwrap();
+    let backup = backup.path().join("copy");
+    storage.backup(&backup).unwrap();
+    drop(storage);
+
+    // A record begins with four bytes of checksum, and then its length.
+    let lengthen = |manifest: &std::path::Path| {
+        let mut bytes = std::fs::read(manifest).unwrap();
+        bytes[before as usize + 5] ^= 0x10;
+        std::fs::write(manifest, bytes).unwrap();
+    };
+    let damages: [&dyn Fn(&std::path::Path); 3] = [
+        &lengthen,
+        &|manifest| truncate(manifest, size(manifest) - 1),
+        &|manifest| truncate(manifest, before),
+    ];
+    for damage in damages {
+        for damaged in [node.copy(), Node::copy_of(&backup)] {
+            cartwheel_storage::verify(damaged.dir.path()).unwrap();
+            damage(&damaged.files("MANIFEST")[0]);
+            assert!(cartwheel_storage::verify(damaged.dir.path()).is_err());
+            assert!(cartwheel_storage::StoppedDisk::open(damaged.dir.path()).is_err());
+            let (storage, found) = damaged.recover();
+            assert!(storage.is_salvaged() && !storage.has_unread_files());
+            assert_eq!(found, expected);
+        }
+    }
 }
