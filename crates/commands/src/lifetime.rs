@@ -14,6 +14,11 @@ pub enum When {
     At(i64),
 }
 
+impl When {
+    /// The year 1973 in milliseconds, and 5138 in seconds. So a time before it was probably meant as seconds.
+    pub const EARLIEST_MEANT: u64 = 100_000_000_000;
+}
+
 /// The time of one request.
 #[derive(Debug, Clone, Copy)]
 pub struct Now {

@@ -35,7 +35,7 @@ enum NewDeadline {
     Seconds(u32),
     /// Milliseconds from now.
     Milliseconds(u64),
-    /// Milliseconds since 1970.
+    /// Milliseconds since 1970. A time before 1974 looks like seconds, and is refused unless it is 0 or 1.
     ExpiresAt(u64),
 }
 
@@ -90,6 +90,12 @@ pub async fn put_deadline(
         }
         Ok(NewDeadline::Milliseconds(lifetime)) if let Ok(lifetime) = lifetime.try_into() => {
             When::In(lifetime)
+        }
+        Ok(NewDeadline::ExpiresAt(time @ 2..When::EARLIEST_MEANT)) => {
+            let advice = format!(
+                r#"expires_at is in milliseconds since 1970, and {time} is before 1974. Multiply seconds by 1,000, or give a lifetime as {{"seconds": 86400}}"#
+            );
+            return Err(Wrong::Syntax(advice).into());
         }
         Ok(NewDeadline::ExpiresAt(time)) if let Ok(time) = time.try_into() => When::At(time),
         _ => {

@@ -49,6 +49,13 @@ fn any_time(scale: Scale, command: &str, word: &[u8]) -> Result<When, Wrong> {
     let Some(number) = check::integer(word) else {
         return bad_argument("value is not an integer or out of range");
     };
+    // Redis would delete the key. Read as seconds, an earlier time than these has passed too.
+    let in_seconds = clock::timestamp().0 / 1000..When::EARLIEST_MEANT;
+    if scale.is_absolute && scale.unit == 1 && in_seconds.contains(&number.max(0).unsigned_abs()) {
+        return bad_argument(format!(
+            "invalid expire time in '{command}' command: it takes milliseconds since 1970, and this looks like seconds"
+        ));
+    }
     match number.checked_mul(scale.unit) {
         Some(millis) if scale.is_absolute => Ok(When::At(millis)),
         Some(millis) if millis.checked_add_unsigned(clock::timestamp().0).is_some() => {

@@ -109,6 +109,46 @@ fn an_import_says_which_keys_it_did_not_store() -> Result<()> {
 }
 
 #[test]
+fn an_expired_line_deletes_no_cart_that_has_been_renewed() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    redis.pipeline(&["HSET ada pen 1", "EXPIRE ada 6000", "HSET bob pen 1"])?;
+    let line =
+        |key| format!(r#"{{"cart":"{key}","fields":{{"mug":"2"}},"expires_at":1000000000000}}"#);
+    let complaint = import(&cluster, ["ada", "bob"].map(line).join("\n")).unwrap_err();
+    assert_has(complaint, "left as they are");
+    assert_eq!(redis.say("HEXISTS ada pen")?, ":1");
+    assert_eq!(redis.say("EXISTS bob")?, ":0");
+    Ok(())
+}
+
+#[test]
+fn a_deadline_in_seconds_is_refused_wherever_milliseconds_are_due() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let (mut redis, mut http) = (redis(&cluster)?, cluster.client(NODE));
+    redis.call("SET ada mug")?;
+    let tomorrow = std::time::UNIX_EPOCH.elapsed()?.as_secs() + 86_400;
+    for command in ["PEXPIREAT ada", "SET ada pen PXAT", "GETEX ada PXAT"] {
+        assert_has(
+            redis.say(&format!("{command} {tomorrow}"))?,
+            "looks like seconds",
+        );
+    }
+    let mut put = |time: u64| {
+        let body = serde_json::json!({"expires_at": time});
+        Ok::<_, anyhow::Error>(
+            http.send_json("PUT", "/v1/carts/ada/deadline", &[], &body)?
+                .status,
+        )
+    };
+    assert_eq!([put(tomorrow)?, put(86_400)?], [400, 400]);
+    assert_eq!(redis.say("TTL ada")?, ":-1");
+    assert_eq!(put((tomorrow - 90_000) * 1000)?, 200);
+    assert_eq!(redis.say("EXISTS ada")?, ":0");
+    Ok(())
+}
+
+#[test]
 fn half_an_export_is_neither_imported_nor_finished_from_another_cluster() -> Result<()> {
     let cluster = one_node(&[])?;
     let progress = r#"{"cluster":"another","space":"objects","cursor":0,"bytes":0,"records":0}"#;

@@ -97,8 +97,19 @@ pub struct Keys {
 pub enum Outcome {
     Same,
     Written,
+    /// The record has expired, and the key was [kept](Renewed::Keep) as it is.
+    Renewed,
     /// Cartwheel cannot hold it, for this reason.
     Rejected(String),
+}
+
+/// What a record whose deadline has passed does to a key that has a later one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Renewed {
+    /// The record is the key's present state.
+    Delete,
+    /// The record may be from before the renewal.
+    Keep,
 }
 
 /// A key as it was read, and the contexts that cover it.
@@ -224,14 +235,14 @@ impl Cluster {
     }
 
     /// Makes each key hold what its record does. No key may be named twice.
-    pub fn reconcile_all(&self, records: &[Record]) -> Result<Vec<Outcome>> {
+    pub fn reconcile_all(&self, records: &[Record], renewed: Renewed) -> Result<Vec<Outcome>> {
         ensure!(
             self.doubtful.lock().unwrap().len() <= MAX_DOUBTFUL_KEYS,
             "too many writes were degraded or got no answer; see `cartwheel status`"
         );
         let clock = self.clock()?;
         in_parallel(self.parallel, records, |record| {
-            match self.reconcile(record, &clock) {
+            match self.reconcile(record, &clock, renewed) {
                 Err(error)
                     if error.is::<Unfit>()
                         || matches!(status_of(&error), Some(400 | 413 | 414)) =>
@@ -243,7 +254,12 @@ impl Cluster {
         })
     }
 
-    fn reconcile(&self, Record { name, contents }: &Record, clock: &Clock) -> Result<Outcome> {
+    fn reconcile(
+        &self,
+        Record { name, contents }: &Record,
+        clock: &Clock,
+        renewed: Renewed,
+    ) -> Result<Outcome> {
         if matches!(name, Name::Cart(key) | Name::Object(key) if key.0.is_empty()) {
             return Ok(Outcome::Rejected("a key cannot be empty".into()));
         }
@@ -255,6 +271,12 @@ impl Cluster {
         let found = self.read(name)?;
         if found.contents.matches(wanted) {
             return Ok(Outcome::Same);
+        }
+        if renewed == Renewed::Keep
+            && contents.is_about_to_expire(clock)
+            && found.contents.outlives(contents)
+        {
+            return Ok(Outcome::Renewed);
         }
         match name {
             Name::Cart(_) => {

@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Result, bail, ensure};
 
 use super::Gauge;
-use super::cluster::Cluster;
+use super::cluster::{Cluster, Outcome, Renewed};
 use super::import::{Examples, Pass, Report, copy_and_verify};
 use super::record::Name;
 use super::record_file::RecordFile;
@@ -36,10 +36,15 @@ pub fn import(cluster: &Cluster, path: &Path) -> Result<Report> {
         let (mut file, mut pass) = (RecordFile::open(path)?, Pass::default());
         expired = 0;
         while let Some(batch) = file.next_batch()? {
-            let (outcomes, clock) = (cluster.reconcile_all(&batch)?, cluster.clock()?);
+            let (outcomes, clock) = (
+                cluster.reconcile_all(&batch, Renewed::Keep)?,
+                cluster.clock()?,
+            );
             for (record, outcome) in batch.iter().zip(outcomes) {
+                let is_gone =
+                    outcome != Outcome::Renewed && record.contents.is_about_to_expire(&clock);
+                expired += usize::from(is_gone);
                 pass.count(&record.name, outcome);
-                expired += usize::from(record.contents.is_about_to_expire(&clock));
             }
             gauge.show(file.progress()?, pass.to_string());
         }

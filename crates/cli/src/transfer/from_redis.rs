@@ -381,9 +381,10 @@ impl Mirror<'_> {
             self.ensure_clocks_agree()?;
         }
         outcomes.extend(
-            copied
-                .into_iter()
-                .zip(self.cluster.reconcile_all(&records)?),
+            copied.into_iter().zip(
+                self.cluster
+                    .reconcile_all(&records, super::cluster::Renewed::Delete)?,
+            ),
         );
         for (key, outcome) in &outcomes {
             match outcome {

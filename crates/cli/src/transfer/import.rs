@@ -34,6 +34,7 @@ pub struct Import {
 pub struct Pass {
     pub keys: usize,
     pub written: Examples,
+    pub renewed: Examples,
     pub rejected: Examples,
 }
 
@@ -55,6 +56,8 @@ pub struct Report {
     pub deleted: usize,
     /// The same for those whose deadlines in a file have passed, or are about to.
     pub expired: usize,
+    /// The keys whose lines in a file have expired, but that have later deadlines in the cluster. They were left as they are.
+    pub renewed: Examples,
     /// The writes that followed changes in Redis.
     pub changes_followed: usize,
     pub rejected: Examples,
@@ -114,6 +117,12 @@ impl Report {
             self.rejected
         );
         ensure!(
+            self.renewed.count == 0,
+            "the file's lines have expired, but the cluster has later deadlines, for {}\nThose keys were left as they \
+             are. To put one back, take expires_at out of its line. To delete it, leave only its key there",
+            self.renewed
+        );
+        ensure!(
             self.extra.count == 0,
             "Redis lacks {}\nIf they were deleted there, run again with --delete-extra. If they are another \
              application's, name this one's keys with --prefix",
@@ -130,12 +139,14 @@ pub fn copy_and_verify(mut make_pass: impl FnMut(&mut Gauge) -> Result<Pass>) ->
         let Pass {
             keys,
             written,
+            renewed,
             rejected,
         } = make_pass(&mut Gauge::new("Verifying")?)?;
         if written.count == 0 {
             return Ok(Report {
                 keys,
                 copied,
+                renewed,
                 rejected,
                 ..Report::default()
             });
@@ -154,6 +165,7 @@ impl Pass {
         match outcome {
             Outcome::Same => {}
             Outcome::Written => self.written.add(name),
+            Outcome::Renewed => self.renewed.add(name),
             Outcome::Rejected(reason) => self.rejected.add(format_args!("{name}: {reason}")),
         }
     }

@@ -25,8 +25,6 @@ use super::clock::Clock;
 
 /// Two deadlines count as the same if they are this many milliseconds apart. Redis 6 tells only the time that is left.
 const DEADLINE_SLACK: u64 = 100;
-/// The year 1973 in milliseconds, and 5138 in seconds.
-const EARLIEST_DEADLINE: u64 = 100_000_000_000;
 
 /// Any bytes. In JSON they are a string if they are UTF-8, and otherwise `{"base64": "…"}`.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -137,6 +135,12 @@ impl Contents {
     pub fn is_about_to_expire(&self, clock: &Clock) -> bool {
         self.expires_at
             .is_some_and(|deadline| deadline < clock.latest())
+    }
+
+    /// Whether both have deadlines, and this one is later.
+    pub fn outlives(&self, other: &Self) -> bool {
+        let deadlines = self.expires_at.zip(other.expires_at);
+        deadlines.is_some_and(|(own, other)| own.saturating_sub(other) > DEADLINE_SLACK)
     }
 
     pub fn has_certainly_expired(&self, clock: &Clock) -> bool {
@@ -266,7 +270,7 @@ impl TryFrom<Line> for Record {
         };
         if let Some(time) = contents.expires_at {
             ensure!(
-                time >= EARLIEST_DEADLINE,
+                time >= cartwheel_commands::When::EARLIEST_MEANT,
                 "expires_at must be in milliseconds since 1970, and {time} is before 1974. Multiply seconds by 1,000, \
                  and leave it out for a key that never expires"
             );

@@ -81,9 +81,21 @@ impl FromDisks {
         let needed = |members: Vec<String>| members.into_iter().filter(is_needed).collect();
         let disks = Vec::from_iter(opened.iter().map(|disk| disk as &dyn Disk));
         let mut unseen = self.key.clone();
-        let mut give = |key: &Key, contents: Contents| {
+        let mut give = |key: &Key, mut contents: Contents| {
             if contents.is_empty() {
                 return Ok(());
+            }
+            // An import would put nothing back. The time that the cart had left may be too short to be of use.
+            let now = cartwheel_runtime::clock::timestamp().0;
+            if contents
+                .expires_at
+                .take_if(|it| has_only_keys && *it <= now)
+                .is_some()
+            {
+                warn(format!(
+                    "the deadline of {} has passed since the backup, so its line has none. Give it a new one once it is back",
+                    name_of(key)
+                ));
             }
             unseen.retain(|name| name.as_bytes() != key.name());
             let name = name_of(key);
