@@ -5,7 +5,7 @@ summary: "chunks named by their hashes, so that each backup sends only what is n
 
 # Backups in a bucket
 
-*2027-01-10. Status: current.*
+*2027-01-10. Status: current, but a copy is now [read back](reading-backups-back.md), and sent from its cut.*
 
 **Decision.** With `--backup-url`, a node makes and checks its copy as before, and then moves it to an object store: chunks named by their BLAKE3 hashes, and last a manifest. The code is in `admin/src/bucket.rs`, on the `object_store` crate.
 

@@ -5,7 +5,7 @@
 //!    command has no part in this. A node takes part only if it raised its barrier in time, and that still stood when told to lift.
 //!    Slow nodes go first, so that the others do not hold their writes while word travels to and from those.
 //! 3. *Copy.* Each node that took part moves its cut to its backup directory and checks it, at its own pace. With a
-//!    [bucket](crate::bucket), it then moves the copy there.
+//!    [bucket](crate::bucket), it checks the cut where it lies and sends it from there, so the next start deletes what a crash leaves.
 //!
 //! A node that takes no part makes no copy, and is to the backup as a disk that the power cut destroyed.
 
@@ -20,13 +20,14 @@ use anyhow::{Context, ensure};
 use cartwheel_protocol::{Node, Timestamp};
 use cartwheel_ring::NodeId;
 use cartwheel_runtime::{Barrier, PendingCut, Stopped, check_name, clock};
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::Admin;
 use crate::api::{Accepted, Backup, Cut, Holdings, Prepared};
-use crate::bucket::Bucket;
 use crate::roll_call::Order;
 
 /// Holds the number of the backup's cut, which names a cluster that is restored from its copies.
@@ -70,9 +71,12 @@ enum Part {
     Raised(Barrier, oneshot::Sender<String>),
     Lifted(oneshot::Sender<String>),
     /// With the backup's name, and about when it was cut.
-    Named(Backup, String, Timestamp),
+    Named(Backup, String, Timestamp, Option<Noting>),
     Missed,
 }
+
+/// A statement of coverage, and whether it could be written. A repeated order waits for the same write.
+type Noting = (String, Shared<BoxFuture<'static, bool>>);
 
 impl Backups {
     fn part_in(&mut self, cut: i64) -> Option<&mut Part> {
@@ -103,7 +107,7 @@ pub fn check_backup_name(name: &str) -> Result<(), String> {
 
 impl Admin {
     /// None if the disk is too slow.
-    pub(crate) async fn prepare_backup(&self) -> Result<Option<Prepared>, Stopped> {
+    pub(crate) async fn prepare_backup(self: &Arc<Self>) -> Result<Option<Prepared>, Stopped> {
         let started_at = self.started_at;
         let prepared = self.handle.with_node(move |node, _| {
             let status = node.status();
@@ -125,7 +129,7 @@ impl Admin {
         }))
     }
 
-    async fn names_taken(&self) -> Vec<String> {
+    async fn names_taken(self: &Arc<Self>) -> Vec<String> {
         let (backup_dir, node) = (self.backup_dir.clone(), self.name.clone());
         let list = spawn_blocking(move || {
             let backups = fs::read_dir(backup_dir).into_iter().flatten().flatten();
@@ -133,9 +137,10 @@ impl Admin {
             let names = own.filter_map(|it| it.file_name().into_string().ok());
             names.take(MOST_NAMES).collect()
         });
-        let url = self.uploads.as_ref().map(|it| it.url.clone());
+        // This only spares the work. The upload itself keeps two backups from sharing a name.
+        let admin = self.clone();
         let uploaded = spawn_blocking(move || {
-            let names = url.and_then(|it| Bucket::open(&it).ok()?.folders(&[]).ok());
+            let names = (admin.uploads.as_ref()).and_then(|it| it.bucket().ok()?.folders(&[]).ok());
             names.into_iter().flatten().rev().take(MOST_NAMES).collect()
         });
         let names = async |list| -> Vec<String> {
@@ -234,7 +239,7 @@ impl Admin {
         match self.backups.lock().unwrap().part_in(cut) {
             Some(Part::Named(state, ..)) => state.clone(),
             Some(part @ Part::Lifted(_)) => {
-                let named = Part::Named(Backup::Running, name.clone(), clock::timestamp());
+                let named = Part::Named(Backup::Running, name.clone(), clock::timestamp(), None);
                 if let Part::Lifted(naming) = std::mem::replace(part, named) {
                     _ = naming.send(name);
                 }
@@ -263,7 +268,7 @@ impl Admin {
         tracing::info!(cut, ?state, "backup finished");
         match self.backups.lock().unwrap().part_in(cut) {
             Some(Part::Named(old, ..)) => *old = state,
-            Some(part) => *part = Part::Named(state, String::new(), Timestamp(0)),
+            Some(part) => *part = Part::Named(state, String::new(), Timestamp(0), None),
             None => {}
         }
     }
@@ -279,25 +284,33 @@ impl Admin {
         let cut = (timeout(COPY_PATIENCE, pending).await)
             .context("its disk hangs")?
             .context("its disk has failed")??;
-        let (backup_dir, node) = (self.backup_dir.clone(), self.name.clone());
         // Even to discard the cut is to wait for the device.
         let copy = move || {
             let name = (name.ok().context("nobody asked for the copy in time")?.ok())
                 .context("it did not answer in time for the cut")?;
-            let path = std::path::absolute(backup_dir.join(&name).join(node))?;
-            let fill = |draft: &Path| {
-                cut.move_to(draft)?;
+            let is_wanted = || self.running.has_changed().is_ok();
+            let finish = |copy: &Path| {
                 // Damage that the scrub has yet to find is copied with the rest.
-                cartwheel_storage::verify(draft).context("the copy is not sound")?;
-                write_note(draft, BACKUP_TIME_FILE, &time.0.to_string())?;
-                write_note(draft, BACKUP_ID_CHECK_FILE, &format!("{number:x}\n"))?;
-                Ok(write_note(draft, BACKUP_ID_FILE, &format!("{number:x}"))?)
+                cartwheel_storage::verify_while(copy, is_wanted)
+                    .context("the copy is not sound")?;
+                write_note(copy, BACKUP_TIME_FILE, &time.0.to_string())?;
+                write_note(copy, BACKUP_ID_CHECK_FILE, &format!("{number:x}\n"))?;
+                Ok(write_note(copy, BACKUP_ID_FILE, &format!("{number:x}"))?)
+            };
+            if let Some(uploads) = &self.uploads {
+                return finish(cut.folder()).and_then(|()| uploads.send(cut.folder(), &name));
+            }
+            let path = std::path::absolute(self.backup_dir.join(&name).join(&self.name))?;
+            let fill = |draft: &Path| {
+                cut.move_while(draft, &is_wanted)?;
+                finish(draft)
             };
             let shown = path.display().to_string();
             create_whole(&path, fill).with_context(|| format!("cannot write {shown}"))?;
-            let sent = (self.uploads.as_ref()).map(|it| it.send(&path, &name));
-            let path = sent.transpose()?.unwrap_or(shown);
-            Ok(Backup::Saved { path })
+            Ok(Backup::Saved {
+                path: shown,
+                unpruned: None,
+            })
         };
         spawn_blocking(copy).await?
     }
@@ -309,26 +322,48 @@ impl Admin {
         text: String,
         is_complete: bool,
     ) -> Accepted {
-        let (copy, name, time) = match self.backups.lock().unwrap().part_in(cut) {
-            Some(Part::Named(Backup::Saved { path }, name, time)) => {
-                (path.clone(), name.clone(), *time)
+        let begin = |copy: String, name: String, time| {
+            let (admin, text) = (self.clone(), text.clone());
+            let write = spawn_blocking(move || {
+                if is_complete {
+                    admin.last_backup.note(time);
+                }
+                match &admin.uploads {
+                    Some(it) => it
+                        .bucket()?
+                        .write(&[&name, &it.node, COVERAGE_FILE], text.into()),
+                    None => Ok(write_note(Path::new(&copy), COVERAGE_FILE, &text)?),
+                }
+            });
+            write.map(|it| matches!(it, Ok(Ok(())))).boxed().shared()
+        };
+        let write = match self.backups.lock().unwrap().part_in(cut) {
+            Some(Part::Named(Backup::Saved { path, .. }, name, time, noting)) => {
+                noting
+                    .take_if(|(noted, write)| *noted != text || write.peek().is_some_and(|it| !it));
+                let first = || (text.clone(), begin(path.clone(), name.clone(), *time));
+                noting.get_or_insert_with(first).1.clone()
             }
             _ => return Accepted { accepted: false },
         };
-        let admin = self.clone();
-        let write = spawn_blocking(move || {
-            if is_complete {
-                admin.last_backup.note(time);
-            }
-            match &admin.uploads {
-                Some(it) => {
-                    Bucket::open(&it.url)?.write(&[&name, &it.node, COVERAGE_FILE], text.into())
-                }
-                None => Ok(write_note(Path::new(&copy), COVERAGE_FILE, &text)?),
-            }
-        });
         Accepted {
-            accepted: matches!(timeout(COVERAGE_PATIENCE, write).await, Ok(Ok(Ok(())))),
+            accepted: timeout(COVERAGE_PATIENCE, write).await == Ok(true),
+        }
+    }
+}
+
+/// Deletes the copies that a node was making in its backup directory when it was killed. It waits for the device.
+pub(crate) fn delete_drafts(backup_dir: &Path, node: &str, made_before: SystemTime) {
+    for backup in fs::read_dir(backup_dir).into_iter().flatten().flatten() {
+        let copy = backup.path().join(node);
+        for draft in [copy.with_added_extension("partial"), copy.join(INNER_DRAFT)] {
+            // A copy to another volume has a draft of its own.
+            for draft in [draft.with_added_extension("partial"), draft] {
+                if (draft.metadata().and_then(|it| it.modified())).is_ok_and(|it| it < made_before)
+                {
+                    _ = fs::remove_dir_all(draft);
+                }
+            }
         }
     }
 }
@@ -400,4 +435,29 @@ fn move_contents(draft: &Path, target: &Path) -> io::Result<()> {
         File::open(target)?.sync_all()?;
     }
     fs::remove_dir(draft)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_nodes_own_old_drafts_are_deleted() {
+        let folder = tempfile::tempdir().unwrap();
+        let drafts = ["a/n.partial", "b/n.partial.partial", "c/n/copy.partial"];
+        let all = [drafts, ["a/m.partial", "c/n", "d/n"]].concat();
+        let make = |it: &&str| fs::create_dir_all(folder.path().join(it)).unwrap();
+        all.iter().for_each(make);
+        let left = || {
+            Vec::from_iter(
+                all.iter()
+                    .filter(|it| folder.path().join(it).exists())
+                    .copied(),
+            )
+        };
+        delete_drafts(folder.path(), "n", UNIX_EPOCH);
+        assert_eq!(left(), all);
+        delete_drafts(folder.path(), "n", SystemTime::now() + COPY_PATIENCE);
+        assert_eq!(left(), all[drafts.len()..]);
+    }
 }

@@ -55,7 +55,7 @@ pub struct Options {
     pub backup_dir: Option<PathBuf>,
     // Gains backups that outlive the machine, with nothing to copy by hand. Off because it needs a bucket. Turn it on in
     // production. See journal/backups-in-buckets.md.
-    /// Move each copy from there to s3://BUCKET/PATH or file:///PATH, sending only what is new. S3's settings are the usual AWS_ variables
+    /// Put each copy in s3://BUCKET/PATH or file:///PATH instead, sending only what is new. S3's settings are the usual AWS_ variables
     #[arg(long, value_name = "URL", value_parser = bucket::parse_url)]
     pub backup_url: Option<url::Url>,
     /// For how long a few sectors must fail to be read before the node does without them, if the other owners vote
@@ -76,6 +76,8 @@ struct Admin {
     data_dir: PathBuf,
     backup_dir: PathBuf,
     uploads: Option<uploads::Uploads>,
+    /// Its sender is dropped when the node stops, which ends a backup's work on other threads.
+    running: tokio::sync::watch::Receiver<()>,
     last_backup: uploads::LastBackup,
     allow_faults: bool,
     started: Instant,
@@ -101,6 +103,7 @@ pub fn start(
     clients: Meters,
     dropped_log_lines: ErrorCounter,
 ) -> OpenApiRouter {
+    let (alive, running) = tokio::sync::watch::channel(());
     let admin = Arc::new(Admin {
         name: name.into(),
         uploads: options.backup_url.map(|url| uploads::Uploads {
@@ -109,7 +112,10 @@ pub fn start(
             node: name.into(),
             partitions: handle.cluster().partitions as u16,
             turn: Mutex::default(),
+            running: running.clone(),
+            is_unpruned: AtomicBool::default(),
         }),
+        running,
         last_backup: uploads::LastBackup::in_directory(data_dir),
         handle,
         clients,
@@ -131,6 +137,15 @@ pub fn start(
         backups: Mutex::default(),
         disk_hangs: AtomicBool::default(),
     });
+    let handle = admin.handle.clone();
+    tokio::spawn(async move {
+        handle.stopping().await;
+        drop(alive);
+    });
+    // A backup directory that hangs must keep the node neither from starting nor from stopping.
+    let (backup_dir, node) = (admin.backup_dir.clone(), admin.name.clone());
+    let started_at = admin.started_at;
+    std::thread::spawn(move || backup::delete_drafts(&backup_dir, &node, started_at));
     tokio::spawn(admin.clone().hear_asides());
     tokio::spawn(admin.clone().keep_history());
     let patience = Duration::from_secs(options.bad_sector_after);

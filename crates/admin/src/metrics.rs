@@ -279,6 +279,11 @@ impl Page {
         let help = "Since the last complete backup with a copy of this node. With none, its uptime";
         self.gauge("cartwheel_backup_age_seconds", help)
             .is(age.as_secs());
+        let is_unpruned = (admin.uploads.as_ref())
+            .is_some_and(|it| it.is_unpruned.load(std::sync::atomic::Ordering::Relaxed));
+        let help = "1 if the last upload could not free the data of deleted backups in the bucket";
+        self.gauge("cartwheel_backup_unpruned", help)
+            .is(u64::from(is_unpruned));
     }
 
     fn clients(&mut self, admin: &Admin) {

@@ -4,8 +4,8 @@ use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -14,8 +14,10 @@ use cartwheel_protocol::{StoppedCluster, Timestamp};
 use cartwheel_runtime::clock;
 use cartwheel_runtime::files::{IfExists, write_durably};
 use cartwheel_storage::StoppedDisk;
+use tokio::sync::watch;
 use url::Url;
 
+use crate::api::Backup;
 use crate::bucket::{Bucket, Rows};
 
 /// In the data directory. It has the time of the last complete backup.
@@ -26,30 +28,30 @@ pub(crate) struct Uploads {
     pub cluster: String,
     pub node: String,
     pub partitions: u16,
-    /// An upload counts on chunks that a pruning might delete.
+    /// An upload counts on chunks that another's pruning might delete.
     pub turn: Mutex<()>,
+    /// Its sender is dropped when the node stops.
+    pub running: watch::Receiver<()>,
+    /// The latest upload could not free the data of deleted backups.
+    pub is_unpruned: AtomicBool,
 }
 
 impl Uploads {
-    /// Moves a copy to the bucket, and gives its address there. The copy is deleted even if that fails.
-    pub fn send(&self, copy: &Path, name: &str) -> Result<String> {
+    pub fn bucket(&self) -> Result<Bucket> {
+        Ok(Bucket::open(&self.url)?.only_while(self.running.clone()))
+    }
+
+    /// Sends a copy to the bucket.
+    pub fn send(&self, copy: &Path, name: &str) -> Result<Backup> {
         let (_turn, names) = (self.turn.lock().unwrap(), [&*self.cluster, &self.node]);
-        let address = format!(
-            "{}/{name}/{}",
-            self.url.as_str().trim_end_matches('/'),
-            self.node
-        );
-        let sent = Bucket::open(&self.url).and_then(|bucket| {
-            bucket.upload(copy, name, names, self.rows_in(copy)?)?;
-            if let Err(error) = bucket.prune(names) {
-                tracing::warn!("cannot delete the chunks of deleted backups: {error:#}");
-            }
-            Ok(())
-        });
-        _ = fs::remove_dir_all(copy);
-        _ = copy.parent().map(fs::remove_dir);
-        sent.with_context(|| format!("cannot upload to {address}"))?;
-        Ok(address)
+        let url = self.url.as_str().trim_end_matches('/');
+        let path = format!("{url}/{name}/{}", self.node);
+        let send =
+            || (self.bucket()?).upload(copy, name, names, self.rows_in(copy)?, clock::timestamp());
+        let uploaded = send().with_context(|| format!("cannot upload to {path}"))?;
+        let unpruned = uploaded.pruned.err().map(|it| format!("{it:#}"));
+        self.is_unpruned.store(unpruned.is_some(), Relaxed);
+        Ok(Backup::Saved { path, unpruned })
     }
 
     fn rows_in(&self, copy: &Path) -> Result<Rows> {

@@ -1,5 +1,6 @@
 //! `cartwheel backup` and `cartwheel restore`.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, HashSet};
 use std::fs;
 use std::io::ErrorKind;
@@ -8,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use cartwheel_admin::api::{self, Outcomes, Prepared};
-use cartwheel_admin::bucket::{Bucket, is_url};
+use cartwheel_admin::bucket::{Bucket, OnDamage, is_url};
 use cartwheel_admin::{
     BACKUP_ID_CHECK_FILE, BACKUP_ID_FILE, BACKUP_TIME_FILE, COVERAGE_FILE, check_backup_name,
     create_whole,
@@ -19,12 +20,14 @@ use serde_json::json;
 
 use crate::client::{Client, Connection, encode, fetch_overview};
 use crate::coverage::{Coverage, Covers, Witness};
-use crate::text::table;
+use crate::text::{table, warn};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
 /// Polls are counted, and not seconds, so that a pause of the command is not taken for the nodes' silence.
 const MOST_SILENT_POLLS: usize = 5;
 const AGREEMENT_PATIENCE: Duration = Duration::from_secs(15);
+/// A bucket may take longer to answer than a node waits.
+const NOTING_PATIENCE: Duration = Duration::from_secs(10);
 /// Each holds up the cluster's writes for a moment.
 const MOST_CUTS: usize = 3;
 const PAUSE_BETWEEN_CUTS: Duration = Duration::from_secs(1);
@@ -56,15 +59,14 @@ impl Backup {
         let statement = coverage.describe();
         let is_complete = coverage.covers != Covers::SomeWrites;
         let path = format!("/v1/admin/backups/{name}/coverage?cut={cut}&complete={is_complete}");
-        let is_on_its_machine =
-            |it: &api::Backup| matches!(it, api::Backup::Saved { path } if !is_url(path.as_ref()));
+        let is_on_its_machine = |it: &api::Backup| matches!(it, api::Backup::Saved { path, .. } if !is_url(path.as_ref()));
         let are_on_machines = copies.values().any(is_on_its_machine);
         let heading = if are_on_machines {
             "BACKUP, ON ITS OWN MACHINE"
         } else {
             "BACKUP"
         };
-        let noted = client.send::<Outcomes<api::Accepted>>("PUT", &path, &[], statement.as_bytes());
+        let noted = note_coverage(&client, &path, &statement, &copies);
 
         self.connection
             .show(&json!({"copies": copies, "coverage": coverage}), |_| {
@@ -77,7 +79,18 @@ impl Backup {
                 });
                 say!("{}\n\n{statement}", table(["NODE", heading], rows));
             });
-        if !noted.is_ok_and(|noted| noted.nodes.iter().any(|said| said.outcome.accepted)) {
+        for (node, copy) in &copies {
+            if let api::Backup::Saved {
+                unpruned: Some(why),
+                ..
+            } = copy
+            {
+                warn(format_args!(
+                    "{node} could not free the data of deleted backups: {why}"
+                ));
+            }
+        }
+        if !noted {
             eprintln!("No copy has recorded what the backup holds, so keep this output with them.");
         }
         ensure!(
@@ -94,6 +107,29 @@ impl Backup {
         }
         Ok(())
     }
+}
+
+/// Has each copy record what the backup holds. Says whether any has.
+fn note_coverage(
+    client: &Client,
+    path: &str,
+    statement: &str,
+    copies: &BTreeMap<String, api::Backup>,
+) -> bool {
+    let (began, mut noted) = (Instant::now(), false);
+    while let Ok(said) =
+        client.send::<Outcomes<api::Accepted>>("PUT", path, &[], statement.as_bytes())
+    {
+        noted |= said.nodes.iter().any(|it| it.outcome.accepted);
+        let is_in_a_bucket = |node| matches!(copies.get(node), Some(api::Backup::Saved { path, .. }) if is_url(path.as_ref()));
+        let is_awaited =
+            (said.nodes.iter()).any(|it| !it.outcome.accepted && is_in_a_bucket(&it.node));
+        if !is_awaited || began.elapsed() > NOTING_PATIENCE {
+            break;
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    noted
 }
 
 /// Asks until the nodes agree on who the members are, or it is plain that they will not soon.
@@ -229,21 +265,35 @@ pub struct Restore {
 impl Restore {
     pub fn run(self) -> Result<()> {
         if !is_url(&self.backup) {
-            return self.restore(&self.backup, |draft| Ok(copy_synced(&self.backup, draft)?));
+            let fetch = |draft: &Path| Ok(copy_synced(&self.backup, draft).map(|()| None)?);
+            return self.restore(&self.backup, fetch);
         }
+        let damage = RefCell::default();
+        let on_damage = match self.salvage {
+            true => OnDamage::Note(&damage),
+            false => OnDamage::Fail,
+        };
         let (bucket, [name, node]) = Bucket::above(&self.backup)?;
-        let manifest = bucket.manifest(&name, &node)?;
+        let manifest = bucket.manifest(&name, &node, on_damage)?;
         let address = self.backup.display();
         let manifest = manifest.with_context(|| {
             format!("{address} is not a finished backup of one node; give URL/NAME/NODE")
         })?;
         let notes = tempfile::TempDir::with_prefix("cartwheel-backup-")?;
-        bucket.fetch_notes(&name, &manifest, notes.path())?;
-        self.restore(notes.path(), |draft| bucket.fetch(&name, &manifest, draft))
+        bucket.fetch_notes(&name, &manifest, notes.path(), on_damage)?;
+        self.restore(notes.path(), |draft| {
+            bucket.fetch(&name, &manifest, draft, on_damage)?;
+            Ok(damage.take())
+        })
     }
 
     /// `copy` has at least the files at the top of the backup, and `fetch` makes a directory with all of it.
-    fn restore(&self, copy: &Path, fetch: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+    /// That says what it found damaged.
+    fn restore(
+        &self,
+        copy: &Path,
+        fetch: impl FnOnce(&Path) -> Result<Option<String>>,
+    ) -> Result<()> {
         let (backup, data_dir) = (self.backup.display(), self.data_dir.display());
         let is_whole = copy
             .extension()
@@ -264,8 +314,8 @@ impl Restore {
             .transpose()?;
         let mut damage = None;
         let fill = |draft: &Path| {
-            fetch(draft)?;
-            damage = cartwheel_storage::verify(draft).err();
+            damage =
+                fetch(draft)?.or_else(|| Some(cartwheel_storage::verify(draft).err()?.to_string()));
             if let Some(damage) = &damage {
                 ensure!(
                     self.salvage,

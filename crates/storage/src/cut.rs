@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use crate::files::{self, build_folder, copy_synced, failed, parent_of};
+use crate::files::{self, build_folder, copy_while, failed, parent_of};
 use crate::storage::BackupError;
 
 const PREFIX: &str = "cut-";
@@ -26,6 +26,10 @@ impl Cut {
         Ok(Self { folder })
     }
 
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
     /// Deletes those that a killed process has left.
     pub(crate) fn delete_all_in(root: &Path) -> io::Result<()> {
         let is_id = |id: &str| id.len() == 16 && u64::from_str_radix(id, 16).is_ok();
@@ -38,13 +42,18 @@ impl Cut {
     ///
     /// On the same file system it shares its tables with the node's disk, and so shares any damage.
     pub fn move_to(self, dir: &Path) -> Result<(), BackupError> {
+        self.move_while(dir, &|| true)
+    }
+
+    /// The same, but a copy to another file system fails soon after it is no longer wanted.
+    pub fn move_while(self, dir: &Path, is_wanted: &dyn Fn() -> bool) -> Result<(), BackupError> {
         if dir.exists() {
             return Err(BackupError::Exists(dir.into()));
         }
         files::create_private(parent_of(dir)).map_err(failed)?;
         Ok(match files::rename(&self.folder, dir) {
             Err(error) if error.kind() == ErrorKind::CrossesDevices => build_folder(dir, |draft| {
-                copy_synced(&self.folder, draft).map_err(failed)
+                copy_while(&self.folder, draft, is_wanted).map_err(failed)
             }),
             moved => moved.map_err(failed),
         }?)

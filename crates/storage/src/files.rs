@@ -55,11 +55,18 @@ pub fn build_folder(
 
 /// Copies a file, or a folder with all that it holds, and syncs the copy.
 pub fn copy_synced(from: &Path, to: &Path) -> io::Result<()> {
+    copy_while(from, to, &|| true)
+}
+
+pub fn copy_while(from: &Path, to: &Path, is_wanted: &dyn Fn() -> bool) -> io::Result<()> {
+    if !is_wanted() {
+        return Err(io::Error::other("the copy was called off"));
+    }
     if from.is_dir() {
         create_private(to)?;
         for entry in fs::read_dir(from)? {
             let name = entry?.file_name();
-            copy_synced(&from.join(&name), &to.join(name))?;
+            copy_while(&from.join(&name), &to.join(name), is_wanted)?;
         }
     } else {
         // Not `fs::copy`, which would make a node's files as read-only as an archive's may be.

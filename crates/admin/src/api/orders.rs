@@ -167,8 +167,12 @@ pub struct Cut {
 pub enum Backup {
     Running,
     Saved {
-        /// On the node's own machine.
+        /// On the node's own machine, or a URL.
         path: String,
+        /// Why the node could not free the data of deleted backups in its bucket. The copy is whole all the same.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[schema(nullable = false)]
+        unpruned: Option<String>,
     },
     Failed {
         reason: String,

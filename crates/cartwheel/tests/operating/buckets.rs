@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::{IpAddr, SocketAddr};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
@@ -20,15 +21,19 @@ struct S3 {
 }
 
 impl S3 {
-    /// On an address that nothing else uses, so its usual ports are free.
-    fn start(ip: IpAddr) -> Result<Self> {
-        let (data, endpoint) = (tempfile::tempdir()?, SocketAddr::new(ip, 8333));
-        let settings = vec![
+    fn settings(endpoint: SocketAddr) -> Vec<(&'static str, String)> {
+        vec![
             ("AWS_ACCESS_KEY_ID", "cartwheel".into()),
             ("AWS_SECRET_ACCESS_KEY", "only-for-this-test".into()),
             ("AWS_ENDPOINT", format!("http://{endpoint}")),
             ("AWS_ALLOW_HTTP", "true".into()),
-        ];
+        ]
+    }
+
+    /// On an address that nothing else uses, so its usual ports are free.
+    fn start(ip: IpAddr) -> Result<Self> {
+        let (data, endpoint) = (tempfile::tempdir()?, SocketAddr::new(ip, 8333));
+        let settings = Self::settings(endpoint);
         let mut command = Command::new(repository().join("scripts/with-client"));
         command.args([
             "weed",
@@ -276,5 +281,156 @@ fn one_cart_comes_back_as_it_was_although_its_deadline_has_passed_since() -> Res
     );
     let records = export(&mut one, &cluster.dir().join("one"))?;
     assert_eq!(records[0]["fields"], json!({"mug": "1"}));
+
+    client.add(&key, "lamp", 1)?.json()?;
+    let file = cluster.dir().join("back");
+    fs::write(&file, records[0].to_string())?;
+    cartwheel(&cluster, "import").arg(file).text()?;
+    assert_eq!(client.cart(&key)?.json()?["items"], json!({"mug": 1}));
+    Ok(())
+}
+
+fn files_under(path: &Path) -> Vec<std::path::PathBuf> {
+    let entries = fs::read_dir(path).into_iter().flatten().flatten();
+    let inner = entries.flat_map(|it| files_under(&it.path()));
+    inner.chain(path.is_file().then(|| path.into())).collect()
+}
+
+fn exported_from(cluster: &Cluster, backup: &str) -> Result<usize> {
+    let mut all = cartwheel(cluster, &format!("export --from-backup {backup}"));
+    Ok(export(&mut all, &cluster.dir().join("all"))?.len())
+}
+
+#[test]
+fn a_bucket_may_be_the_backup_directory_and_is_private() -> Result<()> {
+    let bucket = tempfile::tempdir()?;
+    let folder = bucket.path().join("shop").display().to_string();
+    let cluster = Cluster::start(Spec {
+        datacenters: vec!["east".into()],
+        node_args: vec![
+            format!("--backup-url=file://{folder}"),
+            format!("--backup-dir={folder}"),
+        ],
+        ..spec(1)
+    })?;
+    cluster.client("east-1").add("ada", "mug", 1)?.json()?;
+    let backup = back_up(&cluster, "monday")?;
+    assert_eq!(
+        exported_from(&cluster, &format!("file://{folder}/{backup}"))?,
+        1
+    );
+    let chunk = chunks_in(&bucket)?.remove(0).0;
+    assert_eq!(
+        chunk.parent().unwrap().metadata()?.permissions().mode() & 0o077,
+        0
+    );
+    Ok(())
+}
+
+#[test]
+fn a_damaged_chunk_can_be_salvaged_and_the_next_backup_mends_it() -> Result<()> {
+    let (cluster, bucket, url) = one_node_with_a_folder_for_a_bucket()?;
+    let mut client = cluster.client("east-1");
+    for object in 0..20 {
+        let value = Vec::from_iter((0..1 << 16).map(|_| rand::random::<u8>()));
+        client
+            .put(&object.to_string(), &Value::Null, &value)?
+            .json()?;
+    }
+    let first = back_up(&cluster, "monday")?;
+    let (table, _) = chunks_in(&bucket)?
+        .into_iter()
+        .max_by_key(|it| it.1)
+        .unwrap();
+    let mut bytes = fs::read(&table)?;
+    bytes[100_000] ^= 1;
+    fs::write(&table, &bytes)?;
+
+    let restored = cluster.dir().join("restored");
+    let mut restore = cartwheel(
+        &cluster,
+        &format!("restore {url}/{first}/east-1 --salvage --data-dir"),
+    );
+    expect_in(&restore.arg(&restored).text()?, "is not sound");
+    let files = files_under(&restored).into_iter();
+    assert!(files.flat_map(fs::read).any(|it| it == bytes));
+
+    let second = back_up(&cluster, "tuesday")?;
+    assert_eq!(exported_from(&cluster, &format!("{url}/{second}"))?, 20);
+    Ok(())
+}
+
+#[test]
+fn a_backup_says_what_keeps_it_from_freeing_deleted_ones() -> Result<()> {
+    let (cluster, bucket, _) = one_node_with_a_folder_for_a_bucket()?;
+    let shop = bucket.path().join("shop");
+    let damage = |name: &str| {
+        fs::create_dir_all(shop.join(name).join("east-1"))?;
+        fs::write(shop.join(name).join("east-1/manifest.json"), "{")
+    };
+    let unpruned = || {
+        cluster
+            .client("east-1")
+            .metric("cartwheel_backup_unpruned", &[])
+    };
+    damage("lost+found")?;
+    let first = back_up(&cluster, "monday")?;
+    let chunks = chunks_in(&bucket)?;
+    let draft = chunks[0].0.with_file_name("cut-short#1");
+    fs::write(&draft, "a cart")?;
+
+    damage(&first)?;
+    let mut names = (1..).map(|it| format!("backup tuesday-{it}"));
+    let said = wait_for("a complete backup", spec(1).patience, || {
+        let output = cartwheel(&cluster, &names.next().unwrap()).output()?;
+        ensure!(output.status.success());
+        Ok(String::from_utf8(output.stderr)?)
+    })?;
+    expect_in(&said, &format!("cannot tell what the backup {first} needs"));
+    assert!(unpruned()? == 1.0 && chunks.iter().all(|it| it.0.exists()));
+
+    fs::remove_dir_all(shop.join(first))?;
+    back_up(&cluster, "wednesday")?;
+    assert!(unpruned()? == 0.0 && chunks.iter().any(|it| !it.0.exists()));
+    assert!(!draft.exists());
+    Ok(())
+}
+
+/// The store is a port that never answers.
+#[test]
+fn a_node_that_stops_or_dies_in_an_upload_neither_waits_for_it_nor_keeps_the_copy() -> Result<()> {
+    let silent = std::net::TcpListener::bind("127.0.0.1:0")?;
+    let mut cluster = Cluster::plan(Spec {
+        datacenters: vec!["east".into()],
+        node_args: vec!["--backup-url=s3://shop/carts".into()],
+        ..spec(1)
+    })?;
+    let settings = S3::settings(silent.local_addr()?);
+    let variables = settings
+        .iter()
+        .map(|(name, value)| format!("{name}={value}"));
+    cluster.set_environment("east-1", variables.collect());
+    let data_dir = cluster.node("east-1").data_dir.clone();
+    let copies = || {
+        let files = files_under(&data_dir).into_iter();
+        files.filter(|it| it.ends_with("backup-id")).count()
+    };
+    for is_killed in [true, false] {
+        cluster.restart("east-1")?;
+        cluster.settle()?;
+        assert_eq!(copies(), 0);
+        let mut backup = cartwheel(&cluster, "backup monday");
+        let mut backup = backup.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+        cluster.wait_for("the upload", |_| {
+            ensure!(copies() == 1);
+            Ok(())
+        })?;
+        match is_killed {
+            true => cluster.kill("east-1")?,
+            false => assert!(cluster.stop("east-1")?.success()),
+        }
+        assert!(!backup.wait()?.success());
+    }
+    assert_eq!(copies(), 0);
     Ok(())
 }

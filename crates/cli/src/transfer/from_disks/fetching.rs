@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use cartwheel_admin::bucket::Bucket;
+use cartwheel_admin::bucket::{Bucket, OnDamage};
 use cartwheel_ring::{Key, SLOTS};
 use cartwheel_storage::Elsewhere;
 use tempfile::TempDir;
@@ -33,7 +33,7 @@ pub fn fetch(address: &Path, keys: Option<&[Key]>, beside: &Path) -> Result<Fetc
     };
     let (mut needed, mut spare) = (Vec::new(), None);
     for node in bucket.folders(&[&name])? {
-        let Some(manifest) = bucket.manifest(&name, &node)? else {
+        let Some(manifest) = bucket.manifest(&name, &node, OnDamage::Fail)? else {
             continue;
         };
         let partition_of = |key: &Key| {

@@ -1,0 +1,110 @@
+//! Deleting the chunks that none of a node's copies needs.
+//!
+//! A listing may lack the latest backups, so each node keeps a [`Record`] of its own in the bucket, and reads their manifests by
+//! name. It also reads those that are listed, which an earlier release may have made, or an operator renamed.
+//! Nothing is deleted unless all of those could be read.
+
+use std::collections::{BTreeSet, HashSet};
+
+use anyhow::{Context, Result, ensure};
+use cartwheel_protocol::Timestamp;
+use object_store::path::Path as Place;
+use serde::{Deserialize, Serialize};
+
+use super::store::is_kept_out;
+use super::{Bucket, CHUNKS, Checked, Manifest, OnDamage};
+
+/// No listing is later than this.
+pub(super) const MOST_LAG_MILLIS: u64 = 3_600_000;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Record {
+    /// The backups that may have a copy of this node. Each is added before its manifest is written.
+    names: BTreeSet<String>,
+    /// No other backup has one. So a folder that the node may not enter is someone else's.
+    has_all: bool,
+    /// An earlier record was lost, and until then listings may not show all that it had.
+    in_doubt_until: u64,
+}
+
+impl Record {
+    pub fn add(&mut self, name: &str) {
+        self.names.insert(name.into());
+    }
+}
+
+impl Bucket {
+    fn place_of_record(&self, Manifest { cluster, node, .. }: &Manifest) -> Place {
+        self.place(&[CHUNKS, cluster, &format!("{node}@backups")])
+    }
+
+    async fn read_record(&self, copy: &Manifest) -> Result<Record> {
+        let Some(stored) = self.store.get(&self.place_of_record(copy)).await? else {
+            return Ok(Record::default());
+        };
+        let record: Checked<Record> = serde_json::from_slice(&stored)?;
+        ensure!(record.is_sound(), "it is damaged");
+        Ok(record.body)
+    }
+
+    pub(super) async fn keep_record(&self, copy: &Manifest, record: Record) -> Result<()> {
+        let place = self.place_of_record(copy);
+        self.store.keep(&place, &Checked::encode(record)?).await
+    }
+
+    /// Spares the chunks of the `coming` copy too. Gives the node's record as it should now be, even if it fails.
+    pub(super) async fn prune(&self, coming: &Manifest, now: Timestamp) -> (Record, Result<()>) {
+        match self.read_record(coming).await {
+            Ok(mut record) => {
+                let pruned = self.prune_by(&mut record, coming, now).await;
+                (record, pruned)
+            }
+            Err(error) => {
+                let record = Record {
+                    in_doubt_until: now.0 + MOST_LAG_MILLIS,
+                    ..Record::default()
+                };
+                let place = self.place_of_record(coming);
+                (record, Err(error.context(format!("cannot read {place}"))))
+            }
+        }
+    }
+
+    async fn prune_by(&self, record: &mut Record, coming: &Manifest, now: Timestamp) -> Result<()> {
+        ensure!(
+            now.0 >= record.in_doubt_until,
+            "its list of its backups was lost within the last hour, and a later backup will free them"
+        );
+        let place = self.place(&[CHUNKS, &coming.cluster, &coming.node]);
+        let mut surplus = HashSet::<String>::from_iter(self.store.objects_in(&place).await?);
+        record.has_all |= surplus.is_empty();
+        let mut spare = |copy: &Manifest| {
+            (copy.files.iter().flat_map(|it| &it.chunks)).for_each(|it| _ = surplus.remove(it));
+        };
+        spare(coming);
+        let mut names = record.names.clone();
+        names.extend(self.list_folders(&[]).await?);
+        for name in names {
+            match self
+                .read_manifest(&name, &coming.node, OnDamage::Fail)
+                .await
+            {
+                Ok(Some(copy)) => {
+                    spare(&copy);
+                    record.names.insert(name);
+                }
+                Ok(None) => _ = record.names.remove(&name),
+                Err(error)
+                    if is_kept_out(&error) && record.has_all && !record.names.contains(&name) => {}
+                Err(error) => {
+                    return Err(error).with_context(|| {
+                        format!("it cannot tell what the backup {name} needs. Make that readable, or delete it")
+                    });
+                }
+            }
+        }
+        record.has_all = true;
+        let surplus = Vec::from_iter(surplus.iter().map(|it| place.clone().join(&**it)));
+        self.store.delete(&surplus).await
+    }
+}

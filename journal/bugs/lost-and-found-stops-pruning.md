@@ -1,0 +1,24 @@
+---
+topic: Security
+summary: "folders that are no backup are passed over, and a failure is reported."
+---
+
+# `lost+found` kept deleted backups for good
+
+*2027-01-10. Status: fixed. Found by a model, in black-box testing of the operator's tools, and again from public reports.*
+
+## How it showed
+
+At the top of a volume, the chunks of deleted backups were never freed. Only the log said so.
+
+## Cause
+
+Pruning took every folder for a backup, and gave up at one that it could not enter.
+
+## Fix
+
+It passes over names that no backup can have. It passes over a folder that it may not enter only if its record is known to be complete and lacks that name. Anything else that it cannot read still stops it, since that may be a real backup. `cartwheel backup` then says why, and `cartwheel_backup_unpruned` is 1.
+
+## Test
+
+`a_backup_says_what_keeps_it_from_freeing_deleted_ones`.
