@@ -3,16 +3,16 @@
 use std::time::Duration;
 
 use cartwheel_causal::{KeyType, Row, Terms, Timestamp};
+use cartwheel_commands::Now;
 use cartwheel_protocol::errands::checkout;
 use cartwheel_protocol::errands::merge as errand;
 pub use cartwheel_protocol::errands::merge::Inexact;
-use cartwheel_protocol::{Edit, Found, Level, Read, Reply, Request, Saved, Write};
+use cartwheel_protocol::{Found, Level, Read, Renewed, Reply, Request, Saved, StillWanted};
 use cartwheel_ring::Key;
 use cartwheel_runtime::clock;
 
 use crate::check::{self, MAX_CHANGES, MAX_QUANTITY, Wrong};
 use crate::fields;
-use crate::lifetime::write_with_lifetime;
 use crate::limits::{MemoryPermit, ReplyMemory, SMALL_ROW_BYTES, read_within_budget};
 use crate::own_writes::OwnWrites;
 use crate::store::{self, Failure, Store};
@@ -20,8 +20,6 @@ use crate::store::{self, Failure, Store};
 /// A checked request to move the guest's lines into the cart.
 pub struct Merge {
     errand: Box<errand::Merge>,
-    /// To give the cart afterwards.
-    pub lifetime: Option<Duration>,
 }
 
 /// The outcome of a merge.
@@ -56,9 +54,14 @@ impl Merge {
             idempotency_key: idempotency_key.map(Vec::from),
             terms,
             after,
+            lifetime: None,
         });
-        let lifetime = None;
-        Ok(Self { errand, lifetime })
+        Ok(Self { errand })
+    }
+
+    /// Has it give the cart a deadline with its lines.
+    pub fn set_lifetime(&mut self, lifetime: Option<Duration>) {
+        self.errand.lifetime = lifetime;
     }
 
     pub fn cart(&self) -> &Key {
@@ -75,7 +78,7 @@ impl Merge {
         memory: &(impl ReplyMemory + Sync),
         own_writes: &OwnWrites<'_>,
     ) -> Result<Merged, Failure> {
-        if self.lifetime.is_some() {
+        if self.errand.lifetime.is_some() {
             store.ensure_upgraded("a merge with a lifetime")?;
         }
         let door = Door {
@@ -83,31 +86,18 @@ impl Merge {
             memory,
             own_writes,
         };
-        let (merge, mut expires_at) = (&self.errand, None);
+        let merge = &self.errand;
         let merged = merge.run(&door, rand::random()).await?;
-        let mut degraded = merged.degraded || merged.has_left_lines;
-        let mut token = merged.saved.map(|it| it.token);
-        if let Some(lifetime) = self.lifetime {
-            // With an idempotency key, a retry moves no deadline.
-            let id =
-                (merge.idempotency_key.as_deref()).map(|it| [merge.guest.as_bytes(), it].concat());
-            let write = Write {
-                w: merge.w,
-                idempotency_key: id.map(Into::into),
-                ..Write::of(merge.cart.clone(), Edit::Cart(Vec::new()))
-            };
-            let mut saved;
-            (saved, expires_at) =
-                write_with_lifetime(store, memory.client(), write, lifetime).await?;
-            own_writes.remember(&merge.cart, &mut saved);
-            degraded |= saved.degraded;
-            token = Some(token.unwrap_or_default().and_token(&saved.token));
+        let saved = merged.saved.as_ref();
+        if saved.is_some_and(|it| it.renewed == Some(Renewed::Late)) {
+            return Err(Failure::RenewedLate);
         }
-        let signer = store.checker.keys.signer();
+        let (signer, own) = (store.checker.keys.signer(), clock::timestamp());
         Ok(Merged {
-            token: token.map(|it| signer.sign_token(merge.cart.as_bytes(), &it)),
-            degraded,
-            expires_at,
+            token: saved.map(|it| signer.sign_token(merge.cart.as_bytes(), &it.token)),
+            // No retry would move those lines either.
+            degraded: merged.degraded || (merged.has_left_lines && !merge.strict),
+            expires_at: Now { clocks: None, own }.expiry_of(saved.and_then(|it| it.deadline)),
         })
     }
 }
@@ -154,9 +144,7 @@ impl<Memory: ReplyMemory + Sync> errand::Door for Door<'_, '_, Memory> {
     ) -> Result<(Found, Option<MemoryPermit>), Failure> {
         let (outcome, permit) =
             read_within_budget(&self.store.handle, self.memory, read, bytes).await;
-        let found = store::found(outcome)?;
-        self.memory.hear_client(b'*').await;
-        Ok((found, permit))
+        Ok((store::found(outcome)?, permit))
     }
 
     async fn call(&self, request: Request) -> Option<Reply> {
@@ -164,16 +152,17 @@ impl<Memory: ReplyMemory + Sync> errand::Door for Door<'_, '_, Memory> {
         client.call(&self.store.handle, request).await.ok()
     }
 
-    async fn write(&self, write: Write) -> Result<Saved, Failure> {
-        self.store.write(self.memory.client(), write).await
-    }
-
     fn is_refusal(failure: &Failure) -> bool {
         matches!(failure, Failure::Refused(_))
     }
 
-    fn ensure_client_is_present(&self, read: &Row) -> Result<(), Failure> {
+    async fn confirm_client(&self, _: &Key, read: &Row) -> Result<(), Failure> {
+        self.memory.hear_client(b'*').await;
         self.memory.client().ensure_present(read)
+    }
+
+    fn while_client_stays(&self) -> Option<StillWanted> {
+        Some(self.memory.client().while_open())
     }
 
     fn check_movable(guest: &Row, terms: &Terms) -> Result<(), Failure> {

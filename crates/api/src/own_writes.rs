@@ -442,7 +442,11 @@ impl Memory {
             // A quorum lacks a write that is on a quorum only if that was saved after the read began.
             Some(own) if own.is_only_dots => found.degraded = !is_enough || own.is_degraded,
             Some(own) => {
-                let row = found.decoded.merge(&own.row);
+                let mut row = found.decoded.merge(&own.row);
+                // A checkout ends no line. Its record hides them.
+                if own.row.hides_lines() {
+                    row = row.hiding_moves().into_owned();
+                }
                 // Only the owners can say what has expired, and they lack a part of it.
                 found.degraded |= !found.moment.hidden().is_empty()
                     || node::may_have_expired(&row, clock::timestamp());
@@ -527,6 +531,26 @@ pub(crate) mod tests {
             unheard: 0,
             attempts: Default::default(),
         }
+    }
+
+    #[test]
+    fn a_read_lacks_what_its_connection_has_checked_out() {
+        let dot = |lane| Span {
+            lane: Lane(lane),
+            start: 0,
+            end: 1,
+        };
+        let (mug, mut allocation) = (Row::live(b"mug", dot(1)), Allocation::default());
+        allocation.spans.push(dot(2));
+        let answer = cartwheel_causal::Taking::recording(&[7; 16], &mug, Default::default());
+        let mut memory = Memory::default();
+        memory.add(&key(0), &saved(Plan::of([answer]).delta(None, &allocation)));
+        let mut found = Found {
+            decoded: mug.into(),
+            ..degraded_read()
+        };
+        memory.complete(&key(0), &mut found, &Demands::of(&Read::of(key(0))));
+        assert_eq!(found.decoded.quantity(b"mug"), 0);
     }
 
     #[test]

@@ -24,6 +24,8 @@ mod passed_on;
 mod receiver;
 mod unfinished;
 
+use std::time::Duration;
+
 pub use receiver::Receiver;
 pub use unfinished::Unfinished;
 
@@ -73,6 +75,8 @@ pub struct Attempt {
     pub known_ended: Row,
     /// Whether its claims may say how to finish it.
     pub names_its_cart: bool,
+    /// The one that whoever finishes it is to give that cart.
+    pub lifetime: Option<Duration>,
     /// That decides only when the sweep finishes it.
     pub began: Timestamp,
     /// The request of the stopped attempt for which it stands in.
@@ -185,6 +189,7 @@ impl Attempt {
             terms: Terms::default(),
             known_ended: Row::default(),
             names_its_cart: false,
+            lifetime: None,
             began: Timestamp::default(),
             finishes: None,
         }
@@ -193,6 +198,11 @@ impl Attempt {
     /// Makes it a retry of a stopped merge, which moves only what that has claimed.
     pub fn finishes(&mut self, merge: &Unfinished) {
         self.finishes = Some(merge.request);
+    }
+
+    /// Whether it [finishes](Self::finishes) another's merge.
+    pub fn is_standing_in(&self) -> bool {
+        self.finishes.is_some()
     }
 
     /// Whether its next read may let it move lines.
@@ -381,7 +391,7 @@ impl Attempt {
         }
         let mut value = stored.encode(standing);
         if self.names_its_cart && !matches!(standing, Standing::Proposed(_)) {
-            Unfinished::encode(&self.shopper, &self.terms, lines, &mut value);
+            Unfinished::encode(self, lines, &mut value);
         }
         let assignment = Assignment {
             timestamp: self.began,

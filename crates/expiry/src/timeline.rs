@@ -306,9 +306,15 @@ impl<'a> Timeline<'a> {
 
     /// The same, if the cart has no line from when any of them was given.
     pub(super) fn older_than_every_line(&self) -> Row {
+        dropping(self.coming().filter(|_| !self.has_a_line_of_its_deadline()))
+    }
+
+    /// Whether the cart has a line from when a deadline was given that has yet to pass. No removal may then drop that.
+    pub fn has_a_line_of_its_deadline(&self) -> bool {
         let has_witness =
             |it: &Lifetime| it.has_witness(&self.row, self.last_end().map(Deadline::At));
-        dropping(self.coming().filter(|it| !it.lifetimes().any(has_witness)))
+        self.coming()
+            .is_some_and(|it| it.lifetimes().any(has_witness))
     }
 
     fn ends(&self) -> impl DoubleEndedIterator<Item = Timestamp> {

@@ -33,7 +33,7 @@ struct MergeTerms {
     #[schema(max_items = 1000)]
     plain: Option<Vec<String>>,
     quantities: Option<Quantities>,
-    /// Then have this cart expire in so many seconds, unless it is empty.
+    /// Have this cart expire in so many seconds, unless it is left empty. That is saved together with the lines.
     #[schema(minimum = 1)]
     expires_in: Option<i32>,
 }
@@ -85,7 +85,7 @@ pub struct MergeReceipt {
         KeyPath,
         ("guest" = String, Path, min_length = 1, max_length = 1024, description = "The key of the cart to empty"),
         WriteQuery,
-        ("strict" = Option<bool>, Query, nullable = false, description = "Answer 503 rather than move what a degraded read has shown"),
+        ("strict" = Option<bool>, Query, nullable = false, description = "Answer 503 rather than be degraded"),
         ("after" = Option<Vec<String>>, Query, nullable = false, max_items = 256,
             description = "Tokens of writes to the guest's cart. What they removed or replaced stays behind. The merge includes them, or is degraded"),
         ("Idempotency-Key" = Option<String>, Header, min_length = 1, max_length = 255, nullable = false,
@@ -119,7 +119,7 @@ pub async fn merge_carts(
         terms,
         after,
     )?;
-    merge.lifetime = lifetime;
+    merge.set_lifetime(lifetime);
     // An HTTP request follows no other, whatever connection it comes on.
     let no_writes = OwnWrites::new(&shared.limits);
     let Merged {

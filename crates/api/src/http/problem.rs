@@ -92,6 +92,7 @@ impl From<Failure> for Problem {
             }
             // Stock clients take a 503 to mean that nothing was done, and send the request again.
             Failure::Refused(Refusal::Unconfirmed { .. })
+            | Failure::Inexact(Inexact::HalfDone)
             | Failure::WriteStopped
             | Failure::PartlyApplied
             | Failure::RenewedLate => StatusCode::GATEWAY_TIMEOUT,
@@ -144,7 +145,10 @@ fn code_of_failure(failure: &Failure) -> Option<&'static str> {
         Failure::Refused(Refusal::OnlyAString | Refusal::NotANumber) => "wrong_type",
         Failure::Refused(Refusal::OnlyDegraded)
         | Failure::Inexact(
-            Inexact::OwnerMissing | Inexact::ShopperUnread | Inexact::SharedLineInDoubt,
+            Inexact::OwnerMissing
+            | Inexact::ShopperUnread
+            | Inexact::SharedLineInDoubt
+            | Inexact::BeingMerged,
         )
         | Failure::CannotList => "would_be_degraded",
         Failure::Inexact(Inexact::Contested) => "merge_in_progress",

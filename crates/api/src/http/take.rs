@@ -53,6 +53,7 @@ struct Taken<'a> {
         KeyPath, ReadQuery, WriteQuery,
         ("Idempotency-Key" = String, Header, min_length = 1, max_length = 255,
             description = "A retry that repeats this within two minutes gets the same lines, and takes no others"),
+        ("Cartwheel-Context" = Option<String>, Header, nullable = false, description = "The same as `context` in the body"),
     ),
     request_body = Take,
     responses((status = 200, body = Taken, description = "What the cart held, which may be nothing"), Problem),
@@ -73,7 +74,12 @@ pub async fn take_cart(
         return Err(Wrong::Syntax(advice.into()).into());
     };
     let (w, read) = (query.w, query.read(&store.checker, key.clone())?);
-    let context = body.context.as_ref().map(String::as_bytes);
+    let in_body = body.context.as_ref().map(String::as_bytes);
+    let context = extract::header(&head.headers, "cartwheel-context")?.or(in_body);
+    if in_body.is_some_and(|it| Some(it) != context) {
+        let advice = "the body and the Cartwheel-Context header have different contexts; send one";
+        return Err(Wrong::Syntax(advice.into()).into());
+    }
     let items = body.items.as_deref().map(check::items).transpose()?;
     let checkout = Checkout::new(&store.checker, read, w, id, context, items)?;
     let no_writes = OwnWrites::new(&shared.limits);

@@ -69,6 +69,7 @@ fn code_of(failure: &Failure) -> &'static str {
             | Refusal::NeedsARead,
         ) => "ERR",
         Failure::Refused(Refusal::Unconfirmed { .. })
+        | Failure::Inexact(Inexact::HalfDone)
         | Failure::WriteStopped
         | Failure::PartlyApplied
         | Failure::RenewedLate => UNCONFIRMED,

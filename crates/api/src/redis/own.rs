@@ -149,7 +149,7 @@ pub fn cart_merge(checker: &Checker, args: Args) -> Parsed {
     }
     let after = checker.after(&guest, &tokens)?;
     let mut merge = Merge::new(cart, guest, options.w, strict, options.id, terms, after)?;
-    merge.lifetime = options.lifetime;
+    merge.set_lifetime(options.lifetime);
     Ok(Work::Errand(Errand::Merge(merge)))
 }
 

@@ -105,6 +105,25 @@ fn a_cart_expires_with_the_lines_that_a_checkout_did_not_choose() -> Result<()> 
 }
 
 #[test]
+fn a_checkout_takes_its_context_from_a_header_too() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let http = &mut cluster.client(NODE);
+    http.add("ada", "mug", 1)?.json()?;
+    let page = http.cart("ada")?.json()?;
+    http.add("ada", "tv", 1)?.json()?;
+    let later = http.cart("ada")?.json()?;
+    let context = page["context"].as_str().unwrap_or_default();
+    let headers = [("Idempotency-Key", "order"), ("Cartwheel-Context", context)];
+    let mut take = |body| -> Result<Value> {
+        let answer = http.send_json("POST", "/v1/carts/ada/take", &headers, &body)?;
+        Ok(serde_json::from_slice(&answer.body)?)
+    };
+    assert_eq!(take(json!({"context": later["context"]}))?["status"], 400);
+    assert_eq!(take(json!({}))?["items"], json!({"mug": 1}));
+    Ok(())
+}
+
+#[test]
 fn a_checkout_that_lacks_what_its_context_saw_is_degraded() -> Result<()> {
     let mut cluster = Cluster::start(Spec {
         nodes_per_dc: 2,

@@ -268,16 +268,16 @@ fn a_merge_into_a_full_cart_is_refused_and_moves_nothing() -> Result<()> {
 fn merge_when_all_are_back(redis: &mut Redis, command: &str) -> Result<String> {
     wait_for("a merge", PATIENCE, || {
         let reply = redis.say(&format!("{command} STRICT"))?;
-        anyhow::ensure!(!reply.starts_with(OWNER_MISSING), "{reply}");
+        anyhow::ensure!(!reply.starts_with("-UNAVAILABLE too few owners"), "{reply}");
         Ok(reply)
     })
 }
 
 fn merge_in_the_end(redis: &mut Redis, command: &str) -> Result<()> {
-    // It writes to the guest's cart, which is degraded while an owner still seems to be missing.
+    // It writes to the guest's cart, and stops there while an owner still seems to be missing.
     wait_for("a merge that is not degraded", PATIENCE, || {
         let reply = merge_when_all_are_back(redis, command)?;
-        anyhow::ensure!(reply != "[:1 $-1]");
+        anyhow::ensure!(!reply.starts_with("-UNCONFIRMED"), "{reply}");
         assert!(reply.starts_with("[:0 "), "{reply}");
         Ok(())
     })

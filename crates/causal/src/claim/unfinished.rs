@@ -1,6 +1,8 @@
 //! What a checkout or the sweep needs to know of the merges out of a cart.
 
-use super::{CLAIMS, Claim, Entry, claims_in};
+use std::time::Duration;
+
+use super::{Attempt, CLAIMS, Claim, Entry, claims_in};
 use crate::encoding::{Malformed, put, take};
 use crate::graft::images;
 use crate::{Dots, Row, Span, Terms, Timestamp};
@@ -8,6 +10,8 @@ use crate::{Dots, Row, Span, Terms, Timestamp};
 /// For so many milliseconds a merge is left to its client's retries. The records of checkouts last longer, so a copy that the
 /// shopper has bought by then is known to have arrived.
 const LEFT_TO_RETRIES: u64 = 60_000;
+const TAKES_LARGER: u8 = 1;
+const HAS_LIFETIME: u8 = 2;
 
 /// A merge that may have given its lines to another cart, and has yet to end them here. Anybody may [finish](super::Attempt::finishes) it.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -16,6 +20,8 @@ pub struct Unfinished {
     pub cart: Vec<u8>,
     /// They name no `items`, since the claim has the dots.
     pub terms: Terms,
+    /// For the other cart.
+    pub lifetime: Option<Duration>,
     pub(super) request: u64,
     /// The dots of its graft, as dead.
     brought: Row,
@@ -93,6 +99,7 @@ fn one_for_each_cart(claims: impl Iterator<Item = Entry>) -> Vec<Unfinished> {
         let is_same = next.cart == kept.cart;
         if is_same {
             kept.brought = kept.brought.merge(&next.brought);
+            kept.lifetime = kept.lifetime.max(next.lifetime);
         }
         is_same
     });
@@ -104,15 +111,21 @@ fn gone_ahead(guest: &Row) -> impl Iterator<Item = Entry> {
     claims_in(guest).filter(move |it| it.may_have_gone_ahead(&all))
 }
 
-/// `unfinished = takes_larger:1 (length cart) (length plain)*`
+/// `unfinished = flags:1 milliseconds? (length cart) (length plain)*`. Only level 14 has a lifetime.
 impl Unfinished {
     /// Whether the other cart shows any of its lines.
     pub fn has_brought_any_of(&self, cart: &Row) -> bool {
         cart.live_spans().any(|it| self.brought.has_seen_any(it))
     }
 
-    pub(super) fn encode(cart: &[u8], terms: &Terms, lines: &Row, out: &mut Vec<u8>) {
-        out.push(terms.takes_larger.into());
+    pub(super) fn encode(attempt: &Attempt, lines: &Row, out: &mut Vec<u8>) {
+        let (cart, terms, lifetime) = (&attempt.shopper[..], &attempt.terms, attempt.lifetime);
+        out.push(
+            u8::from(terms.takes_larger) * TAKES_LARGER + lifetime.map_or(0, |_| HAS_LIFETIME),
+        );
+        if let Some(lifetime) = lifetime {
+            put(out, lifetime.as_millis().try_into().unwrap_or(u64::MAX));
+        }
         let plain = terms.plain.iter().filter(|it| lines.has_line(it));
         for part in [cart].into_iter().chain(plain.map(|it| &it[..])) {
             put(out, part.len() as u64);
@@ -121,7 +134,9 @@ impl Unfinished {
     }
 
     pub(super) fn decode(mut bytes: &[u8], claim: &Claim) -> Result<Self, Malformed> {
-        let takes_larger = *bytes.split_off_first().ok_or(Malformed)? != 0;
+        let flags = *bytes.split_off_first().ok_or(Malformed)?;
+        let lifetime = (flags & HAS_LIFETIME != 0).then(|| take(&mut bytes));
+        let lifetime = lifetime.transpose()?.map(Duration::from_millis);
         let mut parts = Vec::new();
         while !bytes.is_empty() {
             let length = take(&mut bytes)?.try_into().or(Err(Malformed))?;
@@ -131,11 +146,12 @@ impl Unfinished {
         let terms = Terms {
             items: None,
             plain: plain.iter().map(|it| (*it).into()).collect(),
-            takes_larger,
+            takes_larger: flags & TAKES_LARGER != 0,
         };
         Ok(Self {
             cart: cart.to_vec(),
             terms,
+            lifetime,
             request: claim.request,
             brought: claim.brought.clone(),
         })

@@ -62,6 +62,9 @@ pub struct Standing {
     pub is_in_doubt: bool,
     /// All its ballots are one attempt's.
     pub has_one_attempt: bool,
+    pub has_verdict: bool,
+    /// It reserves more than its leading verdict has, so a rival cannot go by that.
+    pub has_open_bids: bool,
 }
 
 /// Another checkout of the same cart.
@@ -95,6 +98,7 @@ impl<'a> Taking<'a> {
             .filter(|(dots, _)| attempts.iter().any(|it| it.dots == *dots))
             .map(|(dots, stored)| Row::assigning(TAKINGS_FIELD, stored, dots));
         let ballots = || attempts.iter().map(|it| it.ballot);
+        let reserved = Row::of_dead(&Self::reserved_by(&attempts).into_iter().collect());
         Some(Standing {
             lines: all.before(&doubtful).stamped_as_in(&all),
             records: Change::Graft(Row::merge_all(&mut Vec::from_iter(records)).into()),
@@ -103,6 +107,8 @@ impl<'a> Taking<'a> {
             bid_for: Row::of_dead(&attempts.iter().flat_map(Self::listed).collect()),
             is_in_doubt: !doubtful.is_empty() || ballots().flatten().any(|it| it.is_in_doubt),
             has_one_attempt: ballots().flatten().all(|it| Some(it.attempt) == first),
+            has_verdict: ballots().flatten().any(|it| it.is_verdict),
+            has_open_bids: !reserved.without(&all).is_empty(),
         })
     }
 
@@ -160,13 +166,21 @@ impl<'a> Taking<'a> {
         }))
     }
 
-    /// Until a request has an answer, the dots of its leading verdict, or before that of every bid.
+    /// Until a request has an answer, the dots of every verdict, and of every bid that may yet lead to one. A verdict that leads
+    /// may be on too few owners, and a later attempt then takes up another.
     fn reserved_by(attempts: &[Self]) -> Vec<Span> {
-        match Self::deciding(attempts).next() {
-            None => attempts.iter().flat_map(Self::listed).collect(),
-            Some(verdict) if verdict.ballot.is_some() => verdict.listed().collect(),
-            Some(_) => Vec::new(),
+        if Self::answers(attempts).next().is_some() {
+            return Vec::new();
         }
+        let ballots = || attempts.iter().filter_map(|it| it.ballot);
+        let is_settled = |bid: Ballot| {
+            let is_its = |it: Ballot| (it.round, it.attempt) == (bid.round, bid.attempt);
+            !bid.is_verdict && ballots().any(|it| it.is_verdict && is_its(it))
+        };
+        let open = attempts
+            .iter()
+            .filter(|it| !it.ballot.is_some_and(is_settled));
+        open.flat_map(Self::listed).collect()
     }
 
     /// Those of a request's records whose lines a client may have been given: every answer, and the leading verdict.

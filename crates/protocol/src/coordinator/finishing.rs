@@ -103,9 +103,10 @@ impl Finishers {
 
 /// Whatever lines are left with the guest afterwards are its own, so their `claims` end too.
 async fn finish(door: Rc<Door>, guest: Key, stopped: Vec<Unfinished>, claims: Row, random: u64) {
-    if let Ok(_) | Err(Failure::Final) = Merge::finish(&*door, &guest, stopped, random).await {
+    if let Ok(_) | Err(Failure::Final) = Merge::finish(&*door, &guest, stopped, false, random).await
+    {
         let ending = Write::of(guest, Edit::Cart(vec![Change::Graft(claims.into())]));
-        _ = merge::Door::write(&*door, ending).await;
+        _ = merge::save(&*door, ending).await;
     }
 }
 
@@ -161,18 +162,11 @@ impl merge::Door for Door {
         }
     }
 
-    async fn write(&self, write: Write) -> Result<Saved, Failure> {
-        match self.call(Request::Write(write.into())).await {
-            Some(Reply::Saved(saved)) => Ok(*saved),
-            _ => Err(Failure::Passing),
-        }
-    }
-
     fn is_refusal(_: &Failure) -> bool {
         true
     }
 
-    fn ensure_client_is_present(&self, _: &Row) -> Result<(), Failure> {
+    async fn confirm_client(&self, _: &Key, _: &Row) -> Result<(), Failure> {
         Ok(())
     }
 

@@ -31,6 +31,8 @@ pub(super) struct Stamping {
     vouching: Option<Box<Vouching>>,
     cleared: Row,
     empties: bool,
+    /// Its lines have no dots from an issuer.
+    is_graft: bool,
     is_reviewed: bool,
     /// Its review hears no second clock.
     pub is_on_one_node: bool,
@@ -99,7 +101,7 @@ impl Stamping {
         let has_lines = |it: &&Row| it.live_stamps().any(|it| !is_expiry_field(it.0));
         if let Some((graft, occasion)) = plan.graft().filter(has_lines).zip(self.occasion.as_mut())
         {
-            occasion.ends_first = graft.ended();
+            (self.is_graft, occasion.ends_first) = (true, graft.ended());
             let read = plan.stamp.unwrap_or_default();
             let made = self.came.time.max(read.made);
             // A cart that it begins is born with it, and not with that read.
@@ -300,7 +302,6 @@ impl Stamping {
         }
     }
 
-    /// A write with no dots from an issuer has a stamp only if it is a graft.
     fn with_stamp(&self, delta: Row, stamp: Stamp, Allocation { spans, .. }: &Allocation) -> Row {
         let issued = Dots::from_iter(spans.iter().copied());
         let is_named = self.stamped.as_ref().is_some_and(|it| it.is_named);
@@ -309,7 +310,7 @@ impl Stamping {
             .filter(|_| is_named)
             .and_then(|it| it.name_at(stamp.made));
         expiry::stamped(delta, Stamp { name, ..stamp }, |span| {
-            issued.is_empty() || issued.within(span).next().is_some()
+            self.is_graft || issued.is_empty() || issued.within(span).next().is_some()
         })
     }
 }

@@ -353,7 +353,8 @@ impl Writer {
         let begins_a_cart = renewing.go_by(found, changes, self.stamping.came);
         self.needs = self.plan.needs().chain(renewing.needs()).collect();
         self.take_attempt_among(&found.attempts)?;
-        Ok(self.is_for_details || (begins_a_cart && self.needs_dots()))
+        // A merge has its turn already.
+        Ok(self.is_for_details || (begins_a_cart && self.needs_dots() && self.turn.is_none()))
     }
 
     fn take_attempt_among(&mut self, attempts: &Attempts) -> Result<(), Refusal> {
@@ -747,7 +748,14 @@ pub(super) fn instant(local: &Local) -> Instant {
 fn keyed_request(local: &Local, write: &Write) -> Option<KeyedRequest> {
     let idempotency_key = write.idempotency_key.as_ref()?;
     let hasher = &local.settings.layout.hasher;
-    let edit = postcard::to_stdvec(&write.edit).expect("an edit can be written to memory");
+    // A graft needs no receipt, and may differ at each attempt. Its key is for its deadline.
+    let edit = match &write.edit {
+        Edit::Cart(changes) if matches!(changes[..], [Change::Graft(_), ..]) => {
+            &Edit::Cart(Vec::new())
+        }
+        edit => edit,
+    };
+    let edit = postcard::to_stdvec(edit).expect("an edit can be written to memory");
     let context = write
         .context
         .as_ref()

@@ -15,8 +15,12 @@
 //! | A merge that has claimed it | Waits to see whether that merge has read in time |
 //! | A checkout whose request sorts first | Cedes |
 //! | Any other checkout | Waits for its verdict |
+//! | A removal, which may have ended a merge's claim with the line | Cedes |
 //!
-//! Nothing is ceded after a verdict, which may have been answered. If there is a rival then, the answer says that it is degraded.
+//! Nothing is ceded after a verdict, which may have been answered. A rival that turns up then was degraded, and so is the answer.
+//!
+//! A **strict** attempt that cannot reach a majority fails instead, and a retry settles it. It cedes every line that another answer has,
+//! so any other request that gets one of its lines is degraded, and it need not be.
 //!
 //! A checkout that it waits for in vain may have died, so it finishes that one.
 //! A merge that has stopped halfway may have given the lines to the other cart. So a checkout first finishes it.
@@ -37,7 +41,7 @@ use crate::{Edit, Evidence, Found, InTurn, Level, Read, Refusal, Reply, Request,
 /// How long a checkout waits for a rival or another attempt, which may have stopped for good, and how long between its reads.
 const PATIENCE: Duration = Duration::from_millis(750);
 const PAUSE: Duration = Duration::from_millis(20);
-/// Each round leaves a record. After so many, an attempt answers as if it had no majority.
+/// Each round leaves a record. After so many, an attempt goes on as if it had no majority. A strict one counts only those since it began.
 const MOST_ROUNDS: u8 = 32;
 /// A bid and a verdict, both again if one of the rival's own attempts comes between, and an answer.
 const MOST_WRITES_FOR_A_RIVAL: usize = 5;
@@ -74,6 +78,8 @@ struct Progress {
     token: Row,
     /// The request's highest ballot, as of the last write.
     lead: Option<Ballot>,
+    /// The round at which it gives up.
+    last_round: u8,
     is_on_majority: bool,
     /// A write could not reach one.
     is_cut_off: bool,
@@ -96,7 +102,7 @@ enum Step {
 #[derive(Default)]
 struct Contest {
     lost: BTreeSet<Field>,
-    /// Another checkout's verdict or answer has these.
+    /// These have been moved, or another checkout's verdict or answer has them.
     sold: BTreeSet<Field>,
     /// Their rivals may yet give way.
     open: BTreeSet<Field>,
@@ -106,10 +112,8 @@ struct Contest {
     unanswered: Vec<[u8; 16]>,
     /// A merge has claimed one.
     has_claim: bool,
-    /// One that is not lost has been removed, perhaps with a merge's claim on it.
+    /// One that no rival has got has been removed, perhaps with a merge's claim on it.
     has_removal: bool,
-    /// One has been moved, or may be in another checkout's answer.
-    is_shared: bool,
 }
 
 /// A wait for a rival, or for the attempt that has the lead.
@@ -165,7 +169,8 @@ impl Checkout {
         }
         let outcome = self.agree(door, &mut progress).await;
         progress.holds.release(door).await;
-        outcome
+        // Its bid is saved, and the next checkout would finish it.
+        outcome.or(Err(Inexact::HalfDone.into()))
     }
 
     async fn read<D: Door>(&self, door: &D) -> Result<(Found, D::Permit), D::Failure> {
@@ -191,7 +196,7 @@ impl Checkout {
         let mut have_merges_ended = None;
         loop {
             let (mut found, permit) = cart;
-            door.ensure_client_is_present(&found.decoded)?;
+            let is_gone = door.confirm_client(key, &found.decoded).await.err();
             let insisting = InTurn::insisting(times_overtaken);
             let turn = found.basis.clone().map(|basis| InTurn {
                 job,
@@ -213,9 +218,16 @@ impl Checkout {
                 let mut wanted = chosen.as_ref().unwrap_or(&found.decoded).live_spans();
                 !(is_retry || found.degraded) && wanted.any(|it| claimed.has_seen_any(it))
             };
-            let is_refused = is_of_another_type || (insisting.is_none() && self.read.strict);
-            if is_refused || (have_merges_ended.is_none() && meets(found.decoded.claimed())) {
-                let stopped = found.decoded.unfinished_merges();
+            let (strict, stopped) = (self.read.strict, found.decoded.unfinished_merges());
+            let is_moving = have_merges_ended.is_some() && meets(found.decoded.moving());
+            let failure = is_gone.or_else(|| match strict {
+                _ if is_of_another_type => Some(Refusal::OnlyAString.into()),
+                true if insisting.is_none() => Some(Inexact::Overtaken.into()),
+                true if is_moving && !stopped.is_empty() => Some(Inexact::BeingMerged.into()),
+                _ => None,
+            });
+            if failure.is_some() || (have_merges_ended.is_none() && meets(found.decoded.claimed()))
+            {
                 if times_overtaken > 0 {
                     let pass = Write::of(key.clone(), Edit::Cart(Vec::new()));
                     door.call(Request::Write(Box::new(Write { turn, ..pass })))
@@ -224,18 +236,16 @@ impl Checkout {
                     drop(turn);
                 }
                 drop((found, decided, permit));
-                if is_of_another_type {
-                    return Err(Refusal::OnlyAString.into());
-                } else if is_refused {
-                    return Err(Inexact::Overtaken.into());
+                if let Some(failure) = failure {
+                    return Err(failure);
                 } else if !patience.lasts(door).await {
-                    let outcome = Merge::finish(door, key, stopped, job).await;
+                    let outcome = Merge::finish(door, key, stopped, strict, job).await;
                     have_merges_ended = Some(matches!(outcome, Ok(true)));
                 }
                 cart = self.read(door).await?;
                 continue;
             }
-            let is_in_doubt = have_merges_ended == Some(false) || meets(found.decoded.moving());
+            let is_in_doubt = !strict && (have_merges_ended == Some(false) || is_moving);
             let now = time_of(&found, door.timestamp());
             let (lines, mut records) = match decided {
                 Some(it) => (it.lines, vec![it.records]),
@@ -285,6 +295,9 @@ impl Checkout {
                 Some(Reply::Saved(saved)) => {
                     progress.is_inexact = found.degraded || insisting.is_none();
                     progress.note(door, &saved, &self.request);
+                    if let Some(lead) = progress.lead.filter(|_| strict) {
+                        progress.last_round = lead.round.saturating_add(MOST_ROUNDS);
+                    }
                     if let Some(turn) = turn.filter(|_| saved.delta.is_only_a_claim()) {
                         progress.holds.keep(key, turn);
                     }
@@ -315,6 +328,7 @@ impl Checkout {
             let standing = Taking::standing(stored, &self.request).ok_or(Refusal::Unavailable)?;
             patience.follow(standing.lead);
             let step = match progress.must_give_up(&found, &standing) {
+                true if self.read.strict => return Err(Inexact::HalfDone.into()),
                 true => Step::Answer { is_in_doubt: true },
                 false => self.next(stored, &standing, progress, !patience.has_run_out),
             };
@@ -338,6 +352,9 @@ impl Checkout {
                         false => self.answer_in_turn(door, &mut found, progress).await?,
                     };
                     found.degraded = is_in_doubt || progress.is_inexact;
+                    if found.degraded && self.read.strict {
+                        return Err(Inexact::HalfDone.into());
+                    }
                     found.decoded = lines.into();
                     return Ok(progress.outcome(found, permit));
                 }
@@ -358,6 +375,7 @@ impl Checkout {
         );
         // The lines that it has left may be ones that it did not choose, and keep their deadline.
         rival.selection.items = Some(BTreeSet::new());
+        rival.read.strict = true;
         for _ in 0..MOST_WRITES_FOR_A_RIVAL {
             let (found, _permit) = rival.read_back(door, &progress).await?;
             let stored = found.moment.with_takings(&found.decoded);
@@ -385,7 +403,8 @@ impl Checkout {
         progress: &mut Progress,
     ) -> Result<Row, D::Failure> {
         let write = self.answering(door, found, &lines, records);
-        let saved = progress.holds.write(door, write).await?;
+        let mut saved = progress.holds.write(door, write).await?;
+        door.remember(&self.read.key, &mut saved);
         progress.note(door, &saved, &self.request);
         Ok(lines)
     }
@@ -420,7 +439,8 @@ impl Checkout {
             };
             match door.call(Request::Write(write.into())).await {
                 Some(Reply::Found(newer)) => *found = *newer,
-                Some(Reply::Saved(saved)) => {
+                Some(Reply::Saved(mut saved)) => {
+                    door.remember(&self.read.key, &mut saved);
                     progress.note(door, &saved, &self.request);
                     return Ok(standing.lines);
                 }
@@ -501,32 +521,37 @@ impl Checkout {
         let contest = self.contest(cart, standing);
         if lead.is_verdict {
             let is_late = Taking::has_answer_to(cart, &self.request);
-            // What it has ceded must be gone by the time that it answers without it.
-            if may_wait && !is_late && !contest.unanswered.is_empty() {
+            // What it has ceded must be gone by the time that it answers without it, unless the rival is waiting for that answer.
+            if may_wait && !is_late && !contest.unanswered.is_empty() && !standing.has_open_bids {
                 return Step::Wait(contest.unanswered);
             }
             // A lone attempt's bid has kept the lines from every merge that it did not see then.
             let is_exposed = contest.has_removal || contest.has_claim;
             let is_in_doubt = standing.is_in_doubt
-                || contest.is_shared
-                || (contest.has_removal && !is_late)
+                || !contest.sold.is_empty()
                 || (is_exposed && !standing.has_one_attempt);
-            return Step::Answer { is_in_doubt };
+            return Step::Answer {
+                is_in_doubt: is_in_doubt && !self.read.strict,
+            };
         }
-        let may_cede = !(standing.is_decided || standing.is_in_doubt);
+        let may_cede = !standing.is_decided && (self.read.strict || !standing.is_in_doubt);
         if may_cede && may_wait && !contest.open.is_empty() {
             return Step::Wait(contest.undecided);
         }
         let verdict = Ballot {
             is_verdict: true,
-            is_in_doubt: standing.is_in_doubt || contest.has_removal,
+            is_in_doubt: standing.is_in_doubt,
             ..lead
         };
-        let lines = match may_cede {
-            true => without_lines(lines, &(&contest.lost | &contest.open)),
-            false => lines.clone(),
-        };
-        Step::Save(verdict, lines)
+        let mut ceded = BTreeSet::new();
+        if may_cede {
+            ceded = &contest.lost | &contest.open;
+        }
+        // An answer that has had no verdict was degraded, and binds no strict one.
+        if self.read.strict && !standing.has_verdict {
+            ceded.extend(contest.sold);
+        }
+        Step::Save(verdict, without_lines(lines, &ceded))
     }
 
     fn contest(&self, cart: &Row, standing: &Standing) -> Contest {
@@ -542,28 +567,30 @@ impl Checkout {
         let lost = among(&cart.moved_among(self.read.key.as_bytes(), lines));
         let open = among(&cart.moving());
         let mut contest = Contest {
-            is_shared: !lost.is_empty(),
+            sold: lost.clone(),
             has_claim: !open.is_empty(),
             lost,
             open,
             ..Contest::default()
         };
         for rival in Taking::rivals(cart, &self.request) {
-            contest.sold.extend(among(&rival.answered));
-            contest.is_shared |= !contest.sold.is_empty();
-            let shared = among(&rival.held);
+            let (sold, mut shared) = (among(&rival.answered), among(&rival.held));
             if !rival.has_answer && rival.held.without(&standing.bid_for) != rival.held {
                 contest.unanswered.push(*rival.request);
             }
-            if rival.is_decided || *rival.request < self.request {
-                contest.lost.extend(shared);
-            } else if !shared.is_empty() {
+            let is_first = !rival.is_decided && *rival.request < self.request;
+            let is_lost = |line: &Field| is_first || rival.has_answer || sold.contains(line);
+            contest.lost.extend(shared.extract_if(.., is_lost));
+            contest.sold.extend(sold);
+            if !shared.is_empty() {
                 contest.open.extend(shared);
                 contest.undecided.push(*rival.request);
             }
         }
+        let removed = among(&cart.dead());
+        contest.has_removal = !removed.is_subset(&contest.lost);
+        contest.lost.extend(removed);
         contest.open = &contest.open - &contest.lost;
-        contest.has_removal = !among(&cart.dead()).is_subset(&contest.lost);
         contest
     }
 }
@@ -575,6 +602,7 @@ impl Progress {
             holds: Holds::new(attempt),
             token: Row::default(),
             lead: None,
+            last_round: MOST_ROUNDS,
             is_on_majority: false,
             is_cut_off: false,
             is_inexact: false,
@@ -601,7 +629,9 @@ impl Progress {
 
     /// Whether no verdict can be had.
     fn must_give_up(&self, found: &Found, standing: &Standing) -> bool {
-        found.degraded || self.is_cut_off || standing.lead.is_some_and(|it| it.round >= MOST_ROUNDS)
+        found.degraded
+            || self.is_cut_off
+            || standing.lead.is_some_and(|it| it.round >= self.last_round)
     }
 
     fn note(&mut self, door: &impl Door, saved: &Saved, request: &[u8; 16]) {

@@ -4,8 +4,8 @@
 
 use cartwheel_ring::Key;
 
-use super::merge::Door;
-use crate::{Edit, Found, InTurn, Reply, Request, Saved, Write};
+use super::merge::{Door, save};
+use crate::{Edit, Found, InTurn, Refusal, Reply, Request, Saved, Write};
 
 /// After so many tries a merge goes on with the turns that it got.
 const MOST_TRIES: u8 = 4;
@@ -67,7 +67,7 @@ impl Holds {
     }
 
     /// Saves a claim, which ends no turn.
-    pub async fn claim<D: Door>(&mut self, door: &D, write: Write) -> Result<Saved, D::Failure> {
+    pub async fn claim(&mut self, door: &impl Door, write: Write) -> Result<Saved, Refusal> {
         let held = self.held.clone();
         let saved = self.write(door, write).await;
         self.held = held;
@@ -75,7 +75,7 @@ impl Holds {
     }
 
     /// Ends the key's turn with a write that may be repeated. If the hold has lapsed, the home merges that all the same, and counts it.
-    pub async fn write<D: Door>(&mut self, door: &D, write: Write) -> Result<Saved, D::Failure> {
+    pub async fn write(&mut self, door: &impl Door, write: Write) -> Result<Saved, Refusal> {
         if let Some(at) = self.held.iter().position(|(key, _)| *key == write.key) {
             let in_turn = Write {
                 takes_turn: true,
@@ -87,14 +87,12 @@ impl Holds {
             };
             match door.call(Request::Write(in_turn.into())).await {
                 Some(Reply::Saved(saved)) => return Ok(*saved),
-                Some(Reply::Refused(refusal @ crate::Refusal::Unconfirmed { .. })) => {
-                    return Err(refusal.into());
-                }
+                Some(Reply::Refused(refusal @ Refusal::Unconfirmed { .. })) => return Err(refusal),
                 // Turns have passed to another home.
                 _ => {}
             }
         }
-        door.write(write).await
+        save(door, write).await
     }
 
     pub async fn release(&mut self, door: &impl Door) {

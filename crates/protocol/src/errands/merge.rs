@@ -5,7 +5,12 @@
 //! degraded, and moves what it can see. Nothing is taken back afterwards.
 //!
 //! Both carts are held (`holds.rs`) for the last read and the writes that follow from it, so no edit in this data center comes between.
-//! The shopper's deadline can, and `remainder.rs` makes up for that.
+//! The shopper's deadline can, and `remainder.rs` makes up for that. A new deadline for her cart is in the graft's own delta.
+//!
+//! Anybody may finish a merge whose claim is accepted. So from then on it fails as [half done](Inexact::HalfDone), unless it has taken
+//! that claim back in time.
+
+use std::time::Duration;
 
 use cartwheel_causal::{
     Attempt, Change, Context, KeyType, Receiver, Row, Step, Terms, Timestamp, Unfinished,
@@ -16,7 +21,8 @@ use super::holds::Holds;
 use super::remainder::Remainder;
 use crate::expiry;
 use crate::{
-    Carried, Edit, Evidence, Found, Level, Read, Refusal, Reply, Request, Saved, Source, Write,
+    Carried, Deadline, Edit, Evidence, Found, Level, Read, Refusal, Reply, Request, Saved, Source,
+    StillWanted, Write,
 };
 
 /// An attempt claims anew when its lines have changed under it, but only so often.
@@ -29,7 +35,7 @@ const FIRST_READ_IN_TURN: usize = 2;
 /// A cart has as much room again for what checkouts have taken.
 const DEGRADED_LEEWAY: usize = 4;
 
-/// Why a merge or a checkout could not be exact. This attempt has moved nothing.
+/// Why a merge or a checkout could not be exact. Unless it is half done, this attempt has moved nothing.
 #[derive(Debug, thiserror::Error)]
 pub enum Inexact {
     #[error(
@@ -52,6 +58,14 @@ pub enum Inexact {
     Contested,
     #[error("other writes to this cart kept coming first, so nothing was taken; try again")]
     Overtaken,
+    #[error(
+        "a merge out of this cart has stopped halfway, and cannot be finished yet, so nothing was taken; try again later"
+    )]
+    BeingMerged,
+    #[error(
+        "the request was begun and could not be finished, so it may yet take effect; send it again with the same idempotency key"
+    )]
+    HalfDone,
 }
 
 /// A merge's or a checkout's way to its node, and what it must know of its client.
@@ -77,10 +91,18 @@ pub trait Door {
     ) -> impl Future<Output = Result<(Found, Self::Permit), Self::Failure>>;
     /// None if the node gives no reply.
     fn call(&self, request: Request) -> impl Future<Output = Option<Reply>>;
-    fn write(&self, write: Write) -> impl Future<Output = Result<Saved, Self::Failure>>;
     fn is_refusal(failure: &Self::Failure) -> bool;
 
-    fn ensure_client_is_present(&self, read: &Row) -> Result<(), Self::Failure>;
+    /// Call after each `read` that a write may be built on. It waits while it is in doubt, and fails if the client has gone.
+    fn confirm_client(
+        &self,
+        key: &Key,
+        read: &Row,
+    ) -> impl Future<Output = Result<(), Self::Failure>>;
+    /// For a write that gives a deadline.
+    fn while_client_stays(&self) -> Option<StillWanted> {
+        None
+    }
     fn check_movable(guest: &Row, terms: &Terms) -> Result<(), Self::Failure>;
 
     fn own_writes_so_far(&self, key: &Key) -> Self::OwnWrites;
@@ -94,12 +116,14 @@ pub struct Merge {
     pub cart: Key,
     pub guest: Key,
     pub w: Option<usize>,
-    /// Refuse rather than move what a degraded read has shown.
+    /// Fail rather than be degraded.
     pub strict: bool,
     pub idempotency_key: Option<Vec<u8>>,
     pub terms: Terms,
     /// As [`Read::after`], for the guest's cart. What those writes have ended stays behind, even if they are out of reach.
     pub after: Row,
+    /// For the receiving cart. A retry with an idempotency key moves no deadline.
+    pub lifetime: Option<Duration>,
 }
 
 /// The outcome of a merge.
@@ -110,6 +134,23 @@ pub struct Merged {
     pub degraded: bool,
     /// Whether a line that this request had claimed has stayed with the guest, at this attempt or an earlier one.
     pub has_left_lines: bool,
+}
+
+/// What an attempt has saved before its graft.
+struct Progress {
+    attempt: Attempt,
+    holds: Holds,
+    /// The guest's dots that an accepted claim of its own may have named.
+    offered: Row,
+    /// It was degraded before that, so its withdrawal goes to the same side of a split as its claims.
+    was_cut_off: bool,
+}
+
+/// Why an attempt has stopped.
+enum Stop<Failure> {
+    /// It has given the shopper nothing.
+    Early(Failure),
+    Halfway,
 }
 
 /// The two carts of a merge, as they were read.
@@ -128,6 +169,7 @@ struct Move<Permit> {
     carried: Carried,
     /// Says which cart the graft joins, if a read could tell.
     stamp: Option<Change>,
+    lifetime: Option<Duration>,
     remainder: Option<Box<Remainder>>,
     clearing: Option<Write>,
     leaves_claimed_lines: bool,
@@ -138,18 +180,22 @@ struct Move<Permit> {
 
 impl Merge {
     pub async fn run<D: Door>(&self, door: &D, random: u64) -> Result<Merged, D::Failure> {
-        let (mut attempt, mut holds) = (self.begin(door, random), Holds::new(random));
-        let mut planned = self.claim(door, &mut holds, &mut attempt).await;
+        let mut progress = self.begin(door, random);
+        let mut planned = self.claim(door, &mut progress).await;
         // An opposite merge that has stopped leaves lines in both carts, and this one would put the two copies in one.
         if let Ok(Move { opposite, .. }) = &mut planned
             && let Some(opposite) = opposite.take()
         {
             drop(planned);
-            holds.release(door).await;
-            _ = Self::finish(door, &self.cart, vec![opposite], random).await;
-            planned = self.claim(door, &mut holds, &mut attempt).await;
+            progress.holds.release(door).await;
+            _ = Self::finish(door, &self.cart, vec![opposite], self.strict, random).await;
+            planned = self.claim(door, &mut progress).await;
         }
-        self.carry_out(door, holds, attempt, planned).await
+        match self.carry_out(door, &mut progress, planned).await {
+            Ok(merged) => Ok(merged),
+            Err(Stop::Early(failure)) if self.withdraw(door, &mut progress).await => Err(failure),
+            Err(_) => Err(Inexact::HalfDone.into()),
+        }
     }
 
     /// Moves what these merges have claimed of a guest's lines. Says whether they all have left it, and for certain.
@@ -157,6 +203,7 @@ impl Merge {
         door: &D,
         guest: &Key,
         stopped: Vec<Unfinished>,
+        strict: bool,
         mut random: u64,
     ) -> Result<bool, D::Failure> {
         let mut have_all_left = true;
@@ -168,23 +215,30 @@ impl Merge {
                 cart,
                 guest: guest.clone(),
                 w: None,
-                strict: false,
+                strict,
                 idempotency_key: None,
                 terms: unfinished.terms.clone(),
                 after: Row::default(),
+                lifetime: unfinished.lifetime,
             };
             random = random.rotate_left(17);
-            let mut attempt = merge.begin(door, random);
-            attempt.finishes(&unfinished);
-            let mut holds = Holds::new(random);
-            let planned = merge.claim(door, &mut holds, &mut attempt).await;
-            let merged = merge.carry_out(door, holds, attempt, planned).await?;
+            let mut progress = merge.begin(door, random);
+            progress.attempt.finishes(&unfinished);
+            let planned = merge.claim(door, &mut progress).await;
+            let merged = match merge.carry_out(door, &mut progress, planned).await {
+                Ok(merged) => merged,
+                Err(Stop::Early(failure)) => {
+                    _ = merge.save_withdrawal(door, &mut progress).await;
+                    return Err(failure);
+                }
+                Err(Stop::Halfway) => return Err(Inexact::HalfDone.into()),
+            };
             have_all_left &= !merged.degraded && !merged.has_left_lines;
         }
         Ok(have_all_left)
     }
 
-    fn begin(&self, door: &impl Door, random: u64) -> Attempt {
+    fn begin(&self, door: &impl Door, random: u64) -> Progress {
         let mut attempt = Attempt::new(
             self.cart.as_bytes(),
             self.guest.as_bytes(),
@@ -195,84 +249,155 @@ impl Merge {
         attempt.sends_every_line = door.level() >= Level::V13;
         attempt.known_ended = self.after.ended();
         attempt.names_its_cart = door.level() >= Level::V13;
+        attempt.lifetime = self.lifetime.filter(|_| door.level() >= Level::V14);
         attempt.began = door.timestamp();
-        attempt
+        Progress {
+            attempt,
+            holds: Holds::new(random),
+            offered: Row::default(),
+            was_cut_off: false,
+        }
     }
 
     async fn carry_out<D: Door>(
         &self,
         door: &D,
-        mut holds: Holds,
-        attempt: Attempt,
+        progress: &mut Progress,
         planned: Result<Move<D::Permit>, D::Failure>,
-    ) -> Result<Merged, D::Failure> {
-        let has_failed_early = planned.is_err();
+    ) -> Result<Merged, Stop<D::Failure>> {
         let outcome = match planned {
-            Ok(planned) => (self.save(door, &mut holds, planned, attempt.is_degraded)).await,
-            Err(failure) => Err(failure),
+            Ok(planned) => self.save(door, progress, planned).await,
+            Err(failure) => Err(Stop::Early(failure)),
         };
-        holds.release(door).await;
-        if has_failed_early {
-            // If this fails too, the claim stays until the merge is finished.
-            _ = (self.save_claim(door, &mut holds, attempt.withdrawal(), false)).await;
-        }
+        progress.holds.release(door).await;
         outcome
+    }
+
+    /// If this fails, the claim stays until the merge is finished. Says whether it was degraded.
+    async fn save_withdrawal(
+        &self,
+        door: &impl Door,
+        progress: &mut Progress,
+    ) -> Result<bool, Inexact> {
+        let withdrawal = progress.attempt.withdrawal();
+        (self.save_claim(door, &mut progress.holds, withdrawal, false)).await
+    }
+
+    /// Takes the attempt's claim back. Says whether nobody has set out to finish it, and nobody can.
+    async fn withdraw(&self, door: &impl Door, progress: &mut Progress) -> bool {
+        let withdrawn = self.save_withdrawal(door, progress).await;
+        let is_sure = |degraded: bool| !degraded || progress.was_cut_off;
+        if progress.offered.is_empty() || !withdrawn.is_ok_and(is_sure) {
+            return progress.offered.is_empty();
+        }
+        // Whoever finishes it saves a claim of its own, and then reads this one once more.
+        let read = Read {
+            r: Some(majority(door)),
+            ..Read::of(self.guest.clone())
+        };
+        (door.read_guest(read, None).await).is_ok_and(|(guest, _permit)| {
+            let mut under_way = guest.decoded.unfinished_merges().into_iter();
+            is_sure(guest.degraded)
+                && progress.offered.without(&guest.decoded.dead()) == progress.offered
+                && under_way.all(|it| it.cart != self.cart.as_bytes())
+        })
     }
 
     async fn save<D: Door>(
         &self,
         door: &D,
-        holds: &mut Holds,
+        Progress { attempt, holds, .. }: &mut Progress,
         planned: Move<D::Permit>,
-        degraded: bool,
-    ) -> Result<Merged, D::Failure> {
+    ) -> Result<Merged, Stop<D::Failure>> {
         let grafting = |delta: Row| {
-            let changes = [Change::Graft(delta.into())].into_iter();
-            let edit = Edit::Cart(changes.chain(planned.stamp.clone()).collect());
+            let stamp = planned.stamp.clone().filter(|_| !delta.is_empty());
+            let changes = [Change::Graft(delta.into())].into_iter().chain(stamp);
             Write {
                 w: self.w,
                 carried: planned.carried.clone(),
-                ..Write::of(self.cart.clone(), edit)
+                ..Write::of(self.cart.clone(), Edit::Cart(changes.collect()))
             }
         };
         let mut merged = Merged {
             saved: None,
-            degraded,
+            degraded: attempt.is_degraded,
             has_left_lines: planned.leaves_claimed_lines,
         };
-        if !planned.graft.is_empty() {
-            let mut saved = holds.write(door, grafting(planned.graft)).await?;
+        if !planned.graft.is_empty() || planned.lifetime.is_some() {
+            let write = Write {
+                expires_in: planned.lifetime,
+                idempotency_key: planned.lifetime.and(self.key_of_deadline(door)),
+                is_still_wanted: planned.lifetime.and(door.while_client_stays()),
+                ..grafting(planned.graft)
+            };
+            let mut saved = match holds.write(door, write).await {
+                Err(Refusal::Unconfirmed { .. }) => return Err(Stop::Halfway),
+                outcome => outcome.map_err(|refusal| Stop::Early(refusal.into()))?,
+            };
             door.remember(&self.cart, &mut saved);
             merged.degraded |= saved.degraded;
             if let Some(remainder) = planned.remainder
                 && (remainder.is_due(door, &self.cart, &mut merged.degraded)).await
             {
                 let token = saved.token;
-                saved = door.write(grafting(remainder.lines)).await?;
+                saved = (save(door, grafting(remainder.lines)).await).or(Err(Stop::Halfway))?;
                 door.remember(&self.cart, &mut saved);
                 merged.degraded |= saved.degraded;
                 saved.token = saved.token.merge(&token);
             }
             merged.saved = Some(saved);
         }
-        if let Some(mut clearing) = planned.clearing {
+        // The claim then stays, and keeps the lines for a retry.
+        let is_short = |merged: &Merged| self.strict && merged.degraded;
+        if let Some(mut clearing) = planned.clearing.filter(|_| !is_short(&merged)) {
             // The next merge must find the receipt, or the claim.
             let least = if merged.degraded { 1 } else { majority(door) };
             clearing.w = self.w.map(|w| w.max(least));
-            let mut saved = holds.write(door, clearing).await?;
+            let mut saved = (holds.write(door, clearing).await).or(Err(Stop::Halfway))?;
             door.remember(&self.guest, &mut saved);
             merged.degraded |= saved.degraded;
         }
-        Ok(merged)
+        match is_short(&merged) {
+            true => Err(Stop::Halfway),
+            false => Ok(merged),
+        }
+    }
+
+    /// The idempotency key of the graft's write, if that gives a deadline. Release 0.4.0 puts no length in front.
+    fn key_of_deadline(&self, door: &impl Door) -> Option<bytes::Bytes> {
+        let (guest, key) = (self.guest.as_bytes(), self.idempotency_key.as_deref()?);
+        let length = (door.level() >= Level::V14).then(|| (guest.len() as u64).to_le_bytes());
+        Some(
+            [length.as_ref().map_or(&[][..], |it| it), guest, key]
+                .concat()
+                .into(),
+        )
+    }
+
+    /// The lifetime to save with a `graft`. Whoever finishes another's merge comes late, and so repeats no deadline and shortens none.
+    fn lifetime_for(
+        &self,
+        attempt: &Attempt,
+        graft: &Row,
+        shopper: Option<&Found>,
+    ) -> Option<Duration> {
+        let Some(shopper) = shopper.filter(|_| attempt.is_standing_in()) else {
+            return self.lifetime;
+        };
+        let stored = shopper.moment.with_takings(&shopper.decoded);
+        let end = |lifetime| Some(Deadline::after(lifetime, shopper.moment.clocks));
+        (self.lifetime).filter(|it| {
+            graft.without(stored).has_contents() && Deadline::of(&shopper.decoded) < end(*it)
+        })
     }
 
     /// Takes the attempt as far as it can go without changing what any client sees.
     async fn claim<D: Door>(
         &self,
         door: &D,
-        holds: &mut Holds,
-        attempt: &mut Attempt,
+        progress: &mut Progress,
     ) -> Result<Move<D::Permit>, D::Failure> {
+        let (attempt, holds) = (&mut progress.attempt, &mut progress.holds);
         // A degraded read may miss the attempt's own claims.
         let mut claims = Row::default();
         let [to_guest, to_cart] = [&self.guest, &self.cart].map(|it| door.own_writes_so_far(it));
@@ -286,7 +411,7 @@ impl Merge {
             let guest = &*carts.guest.decoded;
             let first_lines = first_lines.get_or_insert_with(|| expiry::dots_of_lines(guest));
             // The writes are built on that read. Once the graft is made, the clearing must follow.
-            door.ensure_client_is_present(guest)?;
+            door.confirm_client(&self.guest, guest).await?;
             door.ensure_seen_in(&to_guest, guest)?;
             D::check_movable(guest, &self.terms)?;
             if attempt.reuses_a_key(guest) {
@@ -305,6 +430,10 @@ impl Merge {
                 Step::Yield => return Err(Inexact::Contested.into()),
                 Step::Claim(claim) => {
                     claims = claims.merge(&claim);
+                    if progress.offered.is_empty() {
+                        progress.was_cut_off = attempt.is_degraded;
+                    }
+                    progress.offered.merge_in(&claim.moving());
                     if !(keeps_turn && claim.is_only_a_claim()) {
                         holds.release(door).await;
                     }
@@ -320,16 +449,19 @@ impl Merge {
                     mut clearing,
                 } => {
                     let mut whole = None;
-                    if self.terms.depend_on_the_shopper() && graft.has_contents() {
+                    if self.needs_the_shopper() && graft.has_contents() {
                         let shopper = carts
                             .shopper
                             .as_ref()
                             .filter(|it| !(it.degraded && self.strict));
                         let shopper = shopper.ok_or(Inexact::ShopperUnread)?;
-                        door.ensure_seen_in(&to_cart, &shopper.decoded)?;
-                        attempt.is_degraded |= shopper.degraded;
-                        if !attempt.sends_every_line {
-                            graft = self.terms.fit(whole.insert(graft), guest, &shopper.decoded);
+                        if self.terms.depend_on_the_shopper() {
+                            door.ensure_seen_in(&to_cart, &shopper.decoded)?;
+                            attempt.is_degraded |= shopper.degraded;
+                            if !attempt.sends_every_line {
+                                let whole = whole.insert(graft);
+                                graft = self.terms.fit(whole, guest, &shopper.decoded);
+                            }
                         }
                     }
                     let mut carried = Carried::default();
@@ -354,6 +486,7 @@ impl Merge {
                         let leaving = whole.only_fields(moved.lines().map(|line| line.field));
                         Remainder::of(&self.terms, &leaving, &graft, [&carts.guest, it], began)
                     });
+                    let lifetime = self.lifetime_for(attempt, &graft, carts.shopper.as_ref());
                     let shopper = carts.shopper.filter(|it| !it.degraded);
                     let left = expiry::dots_of_lines(&after.hiding_moves());
                     let empties = left.is_empty()
@@ -374,6 +507,7 @@ impl Merge {
                             || attempt.has_left_any_of(&left, &stored),
                         graft,
                         carried,
+                        lifetime,
                         stamp: shopper.and_then(|it| it.moment.stamping(Some(&it.decoded), None)),
                         remainder: remainder.map(Box::new),
                         clearing: (!clearing.is_empty()).then(|| Write {
@@ -386,6 +520,11 @@ impl Merge {
             }
         }
         Err(Inexact::KeptChanging.into())
+    }
+
+    /// Whether it is refused if the receiving cart cannot be read. A strict graft would only stop halfway.
+    fn needs_the_shopper(&self) -> bool {
+        self.strict || self.terms.depend_on_the_shopper()
     }
 
     /// What to save of a graft, and the receipts that go with that.
@@ -414,13 +553,13 @@ impl Merge {
 
     /// Saves a delta of the guest's cart on a majority, whatever W the client has asked for, unless the merge is `degraded`
     /// already. Says whether this write was.
-    async fn save_claim<D: Door>(
+    async fn save_claim(
         &self,
-        door: &D,
+        door: &impl Door,
         holds: &mut Holds,
         delta: Row,
         degraded: bool,
-    ) -> Result<bool, D::Failure> {
+    ) -> Result<bool, Inexact> {
         if delta.is_empty() {
             return Ok(false);
         }
@@ -435,8 +574,7 @@ impl Merge {
         };
         match holds.claim(door, write).await {
             Ok(saved) if !(saved.degraded && self.strict) => Ok(saved.degraded),
-            Err(failure) if !D::is_refusal(&failure) => Err(failure),
-            _ => Err(Inexact::OwnerMissing.into()),
+            _ => Err(Inexact::OwnerMissing),
         }
     }
 
@@ -480,7 +618,7 @@ impl Merge {
             let asks_all = counts_on_her && !lacks_an_owner;
             let read = Read {
                 r: asks_all.then(|| door.replicas()),
-                or_any_copy: !self.terms.depend_on_the_shopper(),
+                or_any_copy: !self.needs_the_shopper(),
                 evidence: Evidence::Clocks,
                 is_for_edit: true,
                 max_bytes,
@@ -528,6 +666,16 @@ pub fn last_write(key: Key, guest: &Row, clearing: Row) -> Write {
     Write {
         context,
         ..Write::of(key, Edit::Cart(changes.collect()))
+    }
+}
+
+/// Makes a write that takes no turn. After any refusal but [`Refusal::Unconfirmed`], nothing is written.
+pub(crate) async fn save(door: &impl Door, write: Write) -> Result<Saved, Refusal> {
+    let w = write.w.unwrap_or(majority(door));
+    match door.call(Request::Write(write.into())).await {
+        Some(Reply::Saved(saved)) => Ok(*saved),
+        Some(Reply::Refused(refusal)) => Err(refusal),
+        _ => Err(Refusal::Unconfirmed { confirmed: 0, w }),
     }
 }
 

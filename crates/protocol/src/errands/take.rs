@@ -1,6 +1,7 @@
 //! The lines that a checkout asks for, and the write that at last removes them and records that as a [`Taking`].
 
 use cartwheel_causal::{Change, Context, Field, Row, Taking, Timestamp};
+use cartwheel_expiry::timeline::Timeline;
 use cartwheel_expiry::{DEADLINE, is_expiry_field};
 
 use super::checkout::Checkout;
@@ -38,11 +39,18 @@ impl Checkout {
                     .filter(|it| !it.is_empty())
                     .map(|it| Change::Graft(it.into())),
             );
-            if self.selection.is_partial() && rest.has_contents() {
+            let keeps_its_deadline = || {
+                let left = stored.merge(&Row::killing(
+                    cart.and_twins(lines).without(&lines.ended()).spans(),
+                ));
+                Timeline::at(&left, time_of(found, Timestamp::default()))
+                    .has_a_line_of_its_deadline()
+            };
+            if rest.has_contents() && (self.selection.is_partial() || keeps_its_deadline()) {
                 fields.retain(|it| !rest.has_line(it));
                 found.context()
             } else {
-                // What has been added since it read its lines begins a new cart.
+                // What has been added since it read its lines, and since any deadline, begins a new cart.
                 fields.extend(cart.has_line(DEADLINE).then(|| DEADLINE.into()));
                 found.context().without(&Row::killing(rest.live_spans()))
             }

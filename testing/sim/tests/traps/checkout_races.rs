@@ -1,11 +1,13 @@
 //! However a checkout interleaves with a merge or another checkout, in whatever data center, each line ends in one place.
 
+mod cuts;
+
 use std::cell::RefCell;
 
 use cartwheel_causal::{Change, Selection, TAKINGS_FIELD, Terms, details_of};
 use cartwheel_protocol::errands::checkout::{Checkout, Taken};
 use cartwheel_protocol::errands::merge::Merge;
-use cartwheel_protocol::{Edit, Found, Read, Request, Write};
+use cartwheel_protocol::{Deadline, Edit, Found, Read, Request, Write};
 use cartwheel_sim::{Cluster, Host, cart, millis, seconds};
 
 use crate::merge_races::{Door, Errand, STEPS, login, run};
@@ -80,6 +82,10 @@ fn checkout(key: &str, order: u8) -> Checkout {
         request: [order; 16],
         selection: Selection::default(),
     }
+}
+
+fn lax(key: &str, order: u8) -> Checkout {
+    Checkout::of_all(Read::of(cart(key)), [order; 16])
 }
 
 fn merge([guest, shopper]: &[String; 2], terms: Terms) -> Merge {
@@ -399,7 +405,7 @@ fn a_checkout_that_is_stored_after_a_merge_takes_nothing_from_the_shopper() {
 
 /// The clear ends the merge's claim, and the checkout reads back before that merge has written anything more.
 #[test]
-fn a_checkout_beside_a_merge_and_a_clear_says_that_it_is_degraded() {
+fn a_checkout_beside_a_merge_and_a_clear_gets_nothing() {
     let mut shop = Shop::open();
     let keys = shop.carts();
     let (order, login) = (checkout(&keys[0], 7), merge(&keys, Terms::default()));
@@ -417,7 +423,7 @@ fn a_checkout_beside_a_merge_and_a_clear_says_that_it_is_degraded() {
         Some(&seen),
         Change::Clear,
     );
-    assert!(taking.finish().unwrap().found.degraded);
+    assert_eq!(sold(&taking.finish().unwrap().found), 0);
 }
 
 /// An attempt stalls at any point, which may be just as it cedes. Its rival and its retry end meanwhile, and one more checkout follows.
@@ -624,10 +630,6 @@ fn answer_on_both_sides_of_a_split() -> (Shop, String) {
     let mut shop = Shop::open();
     let [key, _] = shop.carts();
     shop.cluster.run_for(seconds(1));
-    let lax = Checkout {
-        read: Read::of(cart(&key)),
-        ..checkout(&key, 7)
-    };
     let [a, b, _] = shop.hosts;
     let far = (shop.cluster.hosts()).filter(|it| shop.cluster.dc(*it) == shop.cluster.dc(a));
     shop.cluster.isolate(&Vec::from_iter(far));
@@ -640,7 +642,7 @@ fn answer_on_both_sides_of_a_split() -> (Shop, String) {
         None,
         Change::Add { field, quantity },
     );
-    let answers = [b, a].map(|host| shop.check_out(host, &lax));
+    let answers = [b, a].map(|host| shop.check_out(host, &lax(&key, 7)));
     let pens = answers.map(|it| (it.degraded, it.decoded.quantity(b"pen")));
     assert_eq!(pens, [(false, 1), (true, 0)]);
     shop.cluster.heal();
@@ -651,15 +653,59 @@ fn answer_on_both_sides_of_a_split() -> (Shop, String) {
 #[test]
 fn the_next_checkout_of_a_line_that_has_returned_says_that_it_is_degraded() {
     let (mut shop, key) = answer_on_both_sides_of_a_split();
-    let next = shop.check_out(0, &checkout(&key, 8));
+    let next = shop.check_out(0, &lax(&key, 8));
     assert!(next.degraded && next.decoded.quantity(b"pen") == 1);
+}
+
+#[test]
+fn a_strict_checkout_leaves_a_line_that_has_returned_in_the_cart() {
+    let (mut shop, key) = answer_on_both_sides_of_a_split();
+    let next = shop.check_out(0, &checkout(&key, 8));
+    assert!(!next.degraded && next.decoded.quantity(b"pen") == 0);
+    assert_eq!(shop.shown(&key), "1 pen");
+}
+
+/// The cart has a deadline, or is empty. The add comes through another data center, with a lifetime or without.
+#[test]
+fn a_checkout_drops_no_deadline_that_came_with_a_line_which_stays() {
+    let (mut shop, mut stayed) = (Shop::open(), 0);
+    for (steps, bits) in (1..=CHECKOUT_STEPS).flat_map(|it| (0..4).map(move |bits| (it, bits))) {
+        let ([full, empty], renews) = (shop.carts(), bits & 1 > 0);
+        let key = if bits & 2 > 0 { full } else { empty };
+        let writing = |changes, expires_in| {
+            let write = Write::of(cart(&key), Edit::Cart(changes));
+            Request::Write(Box::new(Write {
+                expires_in,
+                ..write
+            }))
+        };
+        (shop.cluster).ask_unrecorded(0, writing(Vec::new(), Some(seconds(900))));
+        shop.cluster.run_for(millis(100));
+        let order = checkout(&key, 7);
+        let cluster = &RefCell::new(&mut shop.cluster);
+        let [mut a, b, _] = shop.hosts.map(|host| Door::new(cluster, host));
+        a.is_behind = true;
+        let mut taking = Errand::new(order.run(&a, shop.races << 40));
+        taking.advance(steps);
+        let (field, quantity) = (b"pen"[..].into(), 1);
+        let add = writing(
+            vec![Change::Add { field, quantity }],
+            renews.then_some(seconds(600)),
+        );
+        cluster.borrow_mut().ask_unrecorded(b.host, add);
+        assert_eq!(taking.finish().unwrap().found.decoded.quantity(b"pen"), 0);
+        let left = read(&mut cluster.borrow_mut(), 0, &key).decoded;
+        stayed += left.quantity(b"pen");
+        assert_eq!(Deadline::of(&left).is_some(), renews, "{steps} {bits}");
+    }
+    assert_eq!(stayed, 4 * CHECKOUT_STEPS as u64);
 }
 
 #[test]
 fn a_line_that_an_answer_beyond_a_split_lacks_is_in_the_cart() {
     let (mut shop, key) = answer_on_both_sides_of_a_split();
     assert_eq!(shop.shown(&key), "1 pen");
-    assert!(shop.check_out(0, &checkout(&key, 7)).degraded);
+    assert!(shop.check_out(0, &lax(&key, 7)).degraded);
     shop.cluster.run_for(seconds(400));
     assert_eq!(shop.shown(&key), "1 pen");
 }

@@ -57,6 +57,7 @@ fn request([from, to]: [&str; 2], terms: Terms) -> Merge {
         strict: false,
         idempotency_key: None,
         after: Row::default(),
+        lifetime: None,
         terms,
     }
 }

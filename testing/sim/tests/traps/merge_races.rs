@@ -27,17 +27,26 @@ pub const STEPS: usize = 10;
 const READING_STEPS: usize = 8;
 
 #[derive(Debug)]
-pub struct Refused;
+pub enum Refused {
+    Wholly,
+    HalfDone,
+}
 
 impl From<Inexact> for Refused {
-    fn from(_: Inexact) -> Self {
-        Self
+    fn from(inexact: Inexact) -> Self {
+        match inexact {
+            Inexact::HalfDone => Self::HalfDone,
+            _ => Self::Wholly,
+        }
     }
 }
 
 impl From<Refusal> for Refused {
-    fn from(_: Refusal) -> Self {
-        Self
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Unconfirmed { .. } => Self::HalfDone,
+            _ => Self::Wholly,
+        }
     }
 }
 
@@ -47,6 +56,8 @@ pub struct Door<'a, 'b> {
     pub host: Host,
     /// No write of its own is overtaken, as if those of other data centers had yet to reach its home.
     pub is_behind: bool,
+    /// Its client has gone once it has been confirmed so often.
+    pub stays_for: Option<Cell<usize>>,
 }
 
 impl<'a, 'b> Door<'a, 'b> {
@@ -56,6 +67,7 @@ impl<'a, 'b> Door<'a, 'b> {
             cluster,
             host,
             is_behind,
+            stays_for: None,
         }
     }
 }
@@ -134,14 +146,7 @@ impl merge::Door for Door<'_, '_> {
     async fn read_guest(&self, read: Read, _: Option<usize>) -> Result<(Found, ()), Refused> {
         match self.call(Request::Read(read.into())).await {
             Some(Reply::Found(found)) => Ok((*found, ())),
-            _ => Err(Refused),
-        }
-    }
-
-    async fn write(&self, write: Write) -> Result<Saved, Refused> {
-        match self.call(Request::Write(write.into())).await {
-            Some(Reply::Saved(saved)) => Ok(*saved),
-            _ => Err(Refused),
+            _ => Err(Refused::Wholly),
         }
     }
 
@@ -149,7 +154,10 @@ impl merge::Door for Door<'_, '_> {
         true
     }
 
-    fn ensure_client_is_present(&self, _: &Row) -> Result<(), Refused> {
+    async fn confirm_client(&self, _: &Key, _: &Row) -> Result<(), Refused> {
+        if let Some(times) = &self.stays_for {
+            times.set(times.get().checked_sub(1).ok_or(Refused::Wholly)?);
+        }
         Ok(())
     }
 
@@ -188,6 +196,7 @@ pub fn login(terms: Terms) -> Merge {
         strict: true,
         idempotency_key: None,
         after: Row::default(),
+        lifetime: None,
         terms,
     }
 }

@@ -74,6 +74,7 @@ fn login_after(after: Row) -> Merge {
         idempotency_key: None,
         terms: Terms::default(),
         after,
+        lifetime: None,
     }
 }
 

@@ -58,18 +58,20 @@ impl fmt::Debug for Unit {
     }
 }
 
-/// A request, with carts by their number.
+/// A request, with carts by their number. One that `renews` gives its cart the [`LONG_LIFETIME`].
 #[derive(Clone, Debug)]
 pub enum Wish {
     Add {
         cart: usize,
         unit: Unit,
+        renews: bool,
     },
     Merge {
         from: usize,
         to: usize,
         terms: Terms,
         strict: bool,
+        renews: bool,
     },
     Take {
         cart: usize,
@@ -86,6 +88,8 @@ pub struct Try {
     pub start: Time,
     pub end: Time,
     pub is_degraded: bool,
+    /// Its error says that it has done nothing.
+    pub is_refused: bool,
     /// None if it failed. Only a checkout's has units.
     pub answer: Option<Vec<Unit>>,
 }
@@ -104,6 +108,10 @@ pub struct Entry {
 }
 
 impl Entry {
+    pub fn is_refused(&self) -> bool {
+        self.tries.iter().all(|it| it.is_refused)
+    }
+
     fn answers(&self) -> impl Iterator<Item = &Vec<Unit>> {
         self.tries.iter().filter_map(|it| it.answer.as_ref())
     }
@@ -152,17 +160,63 @@ impl Books {
         shown.find(|unit| self.units().all(|it| it != *unit))
     }
 
-    /// Requests in one data center must have taken turns, unless the run `had_faults`.
-    pub fn fates(&self, carts: &[Vec<Unit>], had_faults: bool) -> Vec<(Unit, Fate)> {
+    /// Whether a degraded merge may have brought an item as a `plain` copy and another as units. The two share their details, and
+    /// the copy outlasts the units.
+    pub fn may_have_two_forms(&self, item: &[u8]) -> bool {
+        let unit = Unit {
+            item: item[0],
+            digit: 0,
+        };
+        let mut degraded = self.tries().filter(|it| it.1.is_degraded);
+        degraded.any(|(one, _)| {
+            let is_other = |it: &Entry| gets_it_in_two_forms(unit, [&one.wish, &it.wish]).is_some();
+            self.entries.iter().any(is_other)
+        })
+    }
+
+    /// A unit in one of the last `carts` that only refused merges could have brought it to.
+    pub fn moved_though_refused(&self, carts: &[Vec<Unit>]) -> Option<Unit> {
+        self.entries.iter().find_map(|add| {
+            let Wish::Add { cart, unit, .. } = add.wish else {
+                return None;
+            };
+            let mut reached = vec![cart];
+            let further = |reached: &[usize]| {
+                let mut merges = self.entries.iter().filter(|it| !it.is_refused());
+                merges.find_map(|it| match &it.wish {
+                    Wish::Merge {
+                        from, to, terms, ..
+                    } if terms.include(&unit.item()) => {
+                        (reached.contains(from) && !reached.contains(to)).then_some(*to)
+                    }
+                    _ => None,
+                })
+            };
+            while let Some(cart) = further(&reached) {
+                reached.push(cart);
+            }
+            let mut others = (0..carts.len()).filter(|it| !reached.contains(it));
+            others.any(|it| carts[it].contains(&unit)).then_some(unit)
+        })
+    }
+
+    /// Requests in one data center must have taken turns, unless the run `had_faults`. If it `has_late_lifetimes`, whoever finishes
+    /// a merge gives its lifetime too.
+    pub fn fates(
+        &self,
+        carts: &[Vec<Unit>],
+        had_faults: bool,
+        has_late_lifetimes: bool,
+    ) -> Vec<(Unit, Fate)> {
         let fate = |add: &Entry| {
-            let Wish::Add { cart, unit } = add.wish else {
+            let Wish::Add { unit, .. } = add.wish else {
                 return None;
             };
             let times = |units: &Vec<Unit>| units.iter().filter(|it| **it == unit).count();
             let orders = (self.entries.iter()).filter_map(|it| it.answers().map(times).max());
             let fate = match carts.iter().map(times).chain(orders).sum() {
                 0 if add.answers().next().is_none() => Fate::Excused,
-                0 if self.may_have_expired(unit, cart, add.began) => Fate::MayHaveExpired,
+                0 if self.may_have_expired(unit, add, has_late_lifetimes) => Fate::MayHaveExpired,
                 0 => Fate::Lost,
                 1 => Fate::InOnePlace,
                 2_usize.. => self.cause_of_double(unit, add, had_faults),
@@ -172,20 +226,27 @@ impl Books {
         self.entries.iter().filter_map(fate).collect()
     }
 
-    /// Whether it may have come into some cart while that had a deadline.
-    fn may_have_expired(&self, unit: Unit, added_to: usize, added_at: Time) -> bool {
+    /// Whether it may have come into some cart while that had a deadline, which it did not replace.
+    fn may_have_expired(&self, unit: Unit, add: &Entry, has_late_lifetimes: bool) -> bool {
         self.tries().any(|(entry, deadline)| {
             let Wish::Expire { cart, lifetime } = entry.wish else {
                 return false;
             };
             let ends = (self.emptied(cart, deadline.end, deadline.start + lifetime)).unwrap_or(deadline.end + lifetime + SLACK);
             let is_in_time = |at: Time| at < ends || !deadline.is_clean();
+            let outlives = |it: &Entry, renews: bool| renews && deadline.end <= it.began;
             let brings = |(entry, it): (&Entry, &Try)| {
-                matches!(&entry.wish, Wish::Merge { to, terms, .. } if *to == cart && terms.include(&unit.item()))
+                let Wish::Merge { to, terms, renews, .. } = &entry.wish else {
+                    return false;
+                };
+                *to == cart
+                    && terms.include(&unit.item())
+                    && !outlives(entry, *renews && (has_late_lifetimes || it.is_clean()))
                     && is_in_time(it.start)
-                    && it.end > added_at
+                    && it.end > add.began
             };
-            lifetime < LONG_LIFETIME && is_in_time(added_at) && (cart == added_to || self.tries().any(brings))
+            let is_added = matches!(add.wish, Wish::Add { cart: to, renews, .. } if to == cart && !outlives(add, renews));
+            lifetime < LONG_LIFETIME && is_in_time(add.began) && (is_added || self.tries().any(brings))
         })
     }
 
@@ -312,9 +373,10 @@ impl fmt::Display for Books {
         tries.into_iter().try_for_each(|(id, wish, it)| {
             let [start, end] = [it.start, it.end].map(|it| it.as_micros() / 1000);
             let degraded = if it.is_degraded { ", degraded" } else { "" };
+            let refused = if it.is_refused { ", refused" } else { "" };
             writeln!(
                 f,
-                "  {start} to {end} ms, in data center {}: #{id} {wish:?} got {:?}{degraded}",
+                "  {start} to {end} ms, in data center {}: #{id} {wish:?} got {:?}{degraded}{refused}",
                 it.dc, it.answer
             )
         })

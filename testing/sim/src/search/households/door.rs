@@ -15,20 +15,27 @@ use crate::search::tasks::Link;
 use crate::{Host, Shape};
 
 pub enum Failure {
+    /// The client is told that this attempt has done nothing.
     Refused,
-    /// The client has given up, and the attempt stops wherever it is.
+    /// It is told that the attempt may take effect. Or it has given up, and the attempt stops wherever it is.
     Unanswered,
 }
 
 impl From<Inexact> for Failure {
-    fn from(_: Inexact) -> Self {
-        Self::Refused
+    fn from(inexact: Inexact) -> Self {
+        match inexact {
+            Inexact::HalfDone => Self::Unanswered,
+            _ => Self::Refused,
+        }
     }
 }
 
 impl From<Refusal> for Failure {
-    fn from(_: Refusal) -> Self {
-        Self::Refused
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Unconfirmed { .. } => Self::Unanswered,
+            _ => Self::Refused,
+        }
     }
 }
 
@@ -41,6 +48,8 @@ pub struct Door {
     clocks: Cell<(Time, Duration)>,
     /// Whether any of its reads or writes was.
     pub is_degraded: Cell<bool>,
+    /// Its data center is cut off after so many more requests.
+    pub cut_after: Cell<Option<usize>>,
 }
 
 async fn clocks(link: &Link, host: Host) -> (Time, Duration) {
@@ -58,6 +67,7 @@ impl Door {
             gives_up: clocks.0 + patience,
             clocks: clocks.into(),
             is_degraded: false.into(),
+            cut_after: None.into(),
         }
     }
 
@@ -71,6 +81,14 @@ impl Door {
         {
             write.timestamp = merge::Door::timestamp(self);
         }
+        let steps = self.cut_after.get();
+        self.cut_after.set(steps.and_then(|it| it.checked_sub(1)));
+        if steps == Some(0) {
+            let host = self.host;
+            self.link
+                .with(move |world| world.cut_off_between_steps(host))
+                .await;
+        }
         let reply = self.link.call(self.host, request, patience).await;
         self.clocks.set(clocks(&self.link, self.host).await);
         if matches!(&reply, Some(Reply::Found(it)) if it.degraded)
@@ -79,6 +97,10 @@ impl Door {
             self.is_degraded.set(true);
         }
         reply.ok_or(Failure::Unanswered)
+    }
+
+    pub fn has_client(&self) -> bool {
+        self.clocks.get().0 < self.gives_up
     }
 
     async fn read(&self, read: Read) -> Result<Found, Failure> {
@@ -95,7 +117,7 @@ impl Door {
     pub async fn save(&self, write: Write) -> Result<Saved, Failure> {
         match self.call(Request::Write(write.into())).await? {
             Reply::Saved(saved) => Ok(*saved),
-            _ => Err(Failure::Refused),
+            _ => Err(Failure::Unanswered),
         }
     }
 
@@ -147,15 +169,11 @@ impl merge::Door for Door {
         Door::call(self, request).await.ok()
     }
 
-    async fn write(&self, write: Write) -> Result<Saved, Failure> {
-        self.save(write).await
-    }
-
     fn is_refusal(failure: &Failure) -> bool {
         matches!(failure, Failure::Refused)
     }
 
-    fn ensure_client_is_present(&self, _: &Row) -> Result<(), Failure> {
+    async fn confirm_client(&self, _: &Key, _: &Row) -> Result<(), Failure> {
         Ok(())
     }
 
