@@ -154,6 +154,7 @@ Older entries use these.
 |---|---|---|
 | **Credential** | What admits a node to the cluster | In `api` and [the client guide](../docs/reference.md#limits), what a node's time and memory are shared by: one API token, or all the *strangers*, which are the connections that have yet to show one |
 | **Deadline** | When a cart expires | In `timing.rs` and the write path, how long a node may take before it is late |
+| **Fence** | The empty write by which a holder finds that enough voters have its rows, which are then *stowed* | In `identity/`, the time for which a replaced process is refused before its successor votes |
 | **Holder** | A node that keeps a short write | The owner that has a lease, also called the *lessee* |
 | **Grant** | An issuer's answer to a request for dots | In `leases/`, the giving of a lease |
 | **Link** | The encrypted connection with one peer | The network between two data centers, which has a delay and a cap on background traffic |

@@ -52,6 +52,10 @@ counters! {
     holders_asked,
     /// Times that this node became a holder, and told every member
     episodes,
+    /// Times that enough voters confirmed degraded writes which this node had, so that reads need no longer ask it
+    holdings_fenced,
+    /// Times that it held such writes again, because all those voters were out of reach, had restarted or had been replaced
+    holdings_resumed,
     /// Reads made to tell adds their quantities, because the replicas that saved them may have lacked a write
     recounts,
     /// Those of them that were late, so that the quantities were left unknown

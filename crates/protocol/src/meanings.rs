@@ -135,6 +135,8 @@ impl Kind {
             | Self::Present
             | Self::Free
             | Self::Freed
+            | Self::Fence
+            | Self::Fenced
             | Self::Sync
             | Self::Synced
             | Self::Merged

@@ -107,6 +107,8 @@ message_kinds! {
         Body::Serve(Item::Request(_, Request::Replica(ToReplica::Receipts(..)))) => AskForReceipts: "ask for receipts",
         Body::Serve(Item::Request(_, Request::Replica(ToReplica::Share { .. }))) => Share: "share",
         Body::Serve(Item::Request(_, Request::Replica(ToReplica::Sync))) => Sync: "sync",
+        Body::Serve(Item::Request(_, Request::Replica(ToReplica::Fence(_)))) => Fence: "fence",
+        Body::Serve(Item::Reply(_, Reply::Fenced(_))) => Fenced: "fenced",
         Body::Serve(Item::Reply(_, Reply::Offer(_))) => Dots: "dots",
         Body::Serve(Item::Reply(_, Reply::Done(_))) => Done: "done",
         Body::Serve(Item::Reply(_, Reply::Copy(CopyNews::Merged(_)) | Reply::Word(Word { news: CopyNews::Merged(_), .. }))) => Merged: "merged",

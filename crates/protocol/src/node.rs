@@ -62,6 +62,8 @@ pub struct Node {
     /// On the driver's clock.
     next_tick: Time,
     next_beat: Time,
+    /// How far its own clock was behind the driver's, when that was last [made up for](Self::hasten_pulls_of_holders).
+    clock_lag: Duration,
     pauses: PauseDetector,
     gate: Gate,
     /// The hypervisor's counter, as it was last read.
@@ -96,6 +98,7 @@ impl Node {
             local,
             next_tick: now,
             next_beat: now,
+            clock_lag: Duration::ZERO,
             pauses: PauseDetector::new(now),
             gate: Gate::Open,
             generation: None,
@@ -211,7 +214,7 @@ impl Node {
             .sweep(local, self.coordinator.room_for_sweeps());
         self.coordinator.sweep(local, due);
         self.next_tick = now + (self.next_beat - local.now);
-        if is_beat || self.repair.is_busy() {
+        if self.hasten_pulls_of_holders() || is_beat || self.repair.is_busy() {
             self.advance_repair(is_beat);
         }
         self.finish();

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use cartwheel_ring::NodeId;
 
-use super::Node;
+use super::{BEAT, Node, WORKING_TICK};
 use crate::health::Health;
 use crate::local::Local;
 use crate::pacing::pacer::time;
 use crate::repair::{Load, Repair, RepairItem, Turn};
+use crate::serve::Serve;
 
 impl Node {
     /// Each owner that may lack a degraded write which this node holds, with the voter that backs that write and its [run](Self::run), if one does.
@@ -56,6 +57,28 @@ impl Node {
         }
     }
 
+    /// An overload slows the node's clock, and with it the pulls that would end holdings, although those add to the load. So they are given
+    /// back the time that it has lost. Says whether they have been.
+    pub(super) fn hasten_pulls_of_holders(&mut self) -> bool {
+        let local = &mut self.local;
+        let lost = (local.real_now - local.now).saturating_sub(self.clock_lag);
+        if lost < WORKING_TICK {
+            return false;
+        }
+        self.clock_lag += lost;
+        if local.peers.holders.partitions() == 0 || !local.store.is_open() {
+            return false;
+        }
+        follow_pulls(local, &mut self.serve, &self.repair);
+        let is_holder = |it: &NodeId| local.peers.holders.has(*it);
+        let sources = Vec::from_iter(self.repair.sources().filter(is_holder));
+        let keepers = self.serve.holdings().awaited_pullers();
+        in_turn(local, |turn| {
+            self.repair.hasten(turn, lost.min(BEAT), keepers, &sources)
+        });
+        !keepers.is_empty()
+    }
+
     pub(super) fn advance_repair(&mut self, is_beat: bool) {
         let local = &mut self.local;
         for (source, load) in self.repair.loads() {
@@ -76,10 +99,7 @@ impl Node {
             note_handover(local, &self.repair);
         }
         if is_beat {
-            let turn = local.turn();
-            (self.serve).regain_backers(&turn, &|node, batches| {
-                self.repair.run_that_has(turn.partitions, node, batches)
-            });
+            follow_pulls(local, &mut self.serve, &self.repair);
         }
         if self.repair.is_in_a_hurry() {
             self.next_tick = self.next_tick.min(local.real_now);
@@ -91,6 +111,12 @@ impl Node {
             self.background.sync_for_cursors(local, peer, &partitions);
         }
     }
+}
+
+fn follow_pulls(local: &mut Local, serve: &mut Serve, repair: &Repair) {
+    serve.follow_pulls(&mut local.turn(), &|turn, node, batches| {
+        repair.run_that_has(turn.partitions, node, batches)
+    });
 }
 
 /// Works out what this node's pongs are to say, for the [horizon](crate::expiry) of expiry.

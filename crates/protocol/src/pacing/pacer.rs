@@ -188,6 +188,12 @@ impl Pacer {
         seconds
     }
 
+    /// The next refill is to pay the floor for time that the node's clock has lost.
+    pub fn make_up_for(&mut self, lost: Duration) {
+        let share = self.pacing.floor_bytes_per_second as f64 / self.rate;
+        self.refilled = self.refilled.saturating_sub(lost.mul_f64(share.min(1.0)));
+    }
+
     pub fn has_credit(&mut self) -> bool {
         self.has_more_than(0.0)
     }

@@ -36,7 +36,7 @@ mod walk;
 mod walk_items;
 mod walks;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cartwheel_channel::Channel;
@@ -350,6 +350,34 @@ impl Repair {
         self.follow_forerunners(turn);
         self.source.release(turn);
         self.is_busy |= self.source.is_releasing() || !self.walks.is_idle();
+    }
+
+    /// The peers from which it has something to pull just now.
+    pub fn sources(&self) -> impl Iterator<Item = NodeId> {
+        let pulling = self.peers.iter().filter(|(_, it)| !it.puller.is_idle());
+        pulling.map(|(id, _)| *id)
+    }
+
+    /// Moves the pulls by these keepers, and from these sources, on by time that the node's clock has lost.
+    pub fn hasten(
+        &mut self,
+        turn: &mut Turn,
+        lost: Duration,
+        keepers: &BTreeSet<NodeId>,
+        sources: &[NodeId],
+    ) {
+        self.follow(turn);
+        if !keepers.is_empty() {
+            self.source.follow_disk(turn);
+            self.source.hasten(turn, lost, keepers);
+        }
+        if !sources.is_empty() {
+            self.follow_writes(turn);
+            turn.pacer.make_up_for(lost);
+        }
+        for (_, peer) in (self.peers.iter_mut()).filter(|(id, _)| sources.contains(id)) {
+            peer.puller.hasten(lost);
+        }
     }
 
     /// Each other owner's log grows about as this node's does.

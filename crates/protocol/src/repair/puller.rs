@@ -4,6 +4,7 @@
 //! noted beside the cursors, and fetched one at a time, so that no other row waits for them.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use cartwheel_ring::{NodeId, Partition};
 
@@ -77,6 +78,10 @@ impl Puller {
 
     pub fn is_far_behind(&self) -> bool {
         self.round.as_ref().is_some_and(Round::is_far_behind)
+    }
+
+    pub fn hasten(&mut self, by: Duration) {
+        self.round.iter_mut().for_each(|it| it.hasten(by));
     }
 
     pub fn loads(&mut self) -> impl Iterator<Item = &mut Load> {

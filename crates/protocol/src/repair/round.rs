@@ -4,6 +4,7 @@
 //! cursor are then listed, and fetched in the same way.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use cartwheel_disk::Urgency;
 use cartwheel_ring::Partition;
@@ -144,6 +145,13 @@ impl Round {
         match &mut self.stage {
             Stage::Paging(page) => Some(&mut page.fetches),
             _ => None,
+        }
+    }
+
+    /// Shortens the wait for writes that are on their way.
+    pub fn hasten(&mut self, by: Duration) {
+        if let Stage::Paging(page) = &mut self.stage {
+            page.fetch_at = page.fetch_at.saturating_sub(by);
         }
     }
 

@@ -3,7 +3,7 @@
 //! There is no queue of hints: they are rows on disk, in **strays**, the partitions that this node has and does not own. So
 //! they merge per key, cost no memory, never expire, and are found again after a restart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -201,6 +201,22 @@ impl Source {
         if turn.now >= self.next_trim {
             self.next_trim = turn.now + TRIM_INTERVAL;
             self.trim_log(turn);
+        }
+    }
+
+    /// Brings the notices to these keepers forward. After [`Self::follow_disk`].
+    pub fn hasten(&mut self, turn: &mut Turn, by: Duration, keepers: &BTreeSet<NodeId>) {
+        self.follow_strays(turn);
+        self.notices_left = self.notices_left.max(1);
+        for (node, audience) in self
+            .audiences
+            .iter_mut()
+            .filter(|it| keepers.contains(it.0))
+        {
+            audience.rests_until = audience.rests_until.saturating_sub(by);
+            if audience.has_news && audience.notice.is_none() && !(turn.is_away)(*node) {
+                audience.put_off += by;
+            }
         }
     }
 

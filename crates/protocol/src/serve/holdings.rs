@@ -2,24 +2,30 @@
 //!
 //! A node holds all the partitions of one set of owners together, since one fault makes short writes in them all. So an
 //! outage costs each node about three announcements, however many partitions and writes there are. Such an **episode**
-//! ends when every owner has on disk each short write that came in it. Nothing waits for that news, so it spreads slowly.
+//! ends when [W voters](fences), or all the owners, have on disk each short write that came in it. Nothing waits for that news, so it spreads slowly.
 //!
 //! Nodes on old disks can vote together under a ring that has long been replaced, and their successors know nothing of
 //! the writes that they take. So a node that hears late of a voter holds whatever it has yet to hand over.
 
 mod backing;
+pub(super) mod fences;
+mod stowed;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::iter::repeat;
 use std::time::Duration;
 
 use cartwheel_channel::{Fate, HANDFUL, Position, SILENT};
-use cartwheel_ring::{NodeId, Partition, Ring};
+use cartwheel_ring::{NodeId, OwnerSet, Partition, Ring};
 use smallvec::SmallVec;
 
-use self::backing::{Backing, Pulled};
+use self::backing::Backing;
+use self::fences::{Fences, Pulled};
+use self::stowed::Stowage;
 use super::outline::OwnLists;
 use super::scope::OwnScope;
-use super::{Audience, Holding, Peers, Standing, State, Turn, Version, Voter};
+use super::{Audience, Holding, Peers, Spread, Standing, State, Turn, Version, Voter};
 use crate::item::Item;
 use crate::message::Id;
 use crate::partition_set::PartitionSet;
@@ -53,6 +59,8 @@ pub(crate) struct Holdings {
     /// It has failed while this process had it.
     has_lost_disk: bool,
     episodes: Vec<Episode>,
+    fences: Fences,
+    stowed: Stowage,
     scope: OwnScope,
     lists: OwnLists,
     /// The version in which the node last let go of rows.
@@ -84,14 +92,16 @@ pub(crate) struct Holdings {
 }
 
 struct Episode {
-    /// The digest of the owners. Episodes from an earlier run, or of too many, have none.
+    /// The digest of the owners. An episode that is made of too many has none.
     owners: Option<u32>,
     partitions: PartitionSet,
     backer: Option<Voter>,
     backing: Backing,
-    audience: Audience,
+    spread: Spread,
     /// Those that may have short writes, each with the batch that has the last.
     short: Map<Partition, u64>,
+    /// When the last came, on the real clock.
+    last_short: Time,
     /// The first that tells of it, with its present backer and audience.
     version: Version,
 }
@@ -152,6 +162,7 @@ impl Holdings {
         if self.run.replace(run).is_none() {
             self.awaits_list_until = Some(turn.now + SILENT);
         }
+        self.fences = Fences::default();
         self.version += 1;
         match turn.store.is_open() {
             true if std::mem::take(&mut self.has_lost_disk) => self.go_on_holding(turn),
@@ -173,38 +184,60 @@ impl Holdings {
             (episode.short.values_mut()).for_each(|it| *it = turn.store.latest_batch());
             episode.backing = Backing::default();
         }
+        for stowed in &mut self.stowed.by_owners {
+            (stowed.writes.batches.values_mut()).for_each(|it| *it = turn.store.latest_batch());
+        }
         self.note_on_disk(turn);
     }
 
     fn hold_what_is_on_disk(&mut self, turn: &mut Turn) {
         let noted = turn.store.held_partitions().map(<[_]>::to_vec);
         // A disk with no note is an older release's, or has been salvaged.
-        let partitions = noted.unwrap_or_else(|| {
+        let noted = noted.unwrap_or_else(|| {
             let all = turn.settings.layout.all_partitions();
-            all.filter(|it| turn.store.row_count(*it) > 0).collect()
+            let with_rows = all.filter(|it| turn.store.row_count(*it) > 0);
+            with_rows.map(|it| (it, Spread::UNKNOWN_W)).collect()
         });
-        let partitions = PartitionSet::from_iter(partitions);
-        if !partitions.is_within(&self.all_partitions()) {
+        let known = self.with_short_writes();
+        if !noted.iter().all(|(it, _)| known.contains_key(it)) {
             turn.peers.doubt_company();
         }
-        self.episodes.clear();
-        self.hold_all(turn, partitions);
+        (self.episodes, self.stowed) = Default::default();
+        // Only an episode with one set of owners can have a backer.
+        let (ring, mut alike) = (turn.view.ring(), BTreeMap::<(u8, OwnerSet), _>::new());
+        for (partition, w) in noted {
+            let partitions = alike.entry((w, ring.owner_set(partition)));
+            PartitionSet::insert(partitions.or_default(), partition);
+        }
+        let mut left = BTreeMap::<u8, PartitionSet>::new();
+        for ((w, set), partitions) in alike {
+            match self.episodes.len() < MAX_EPISODES / 2 {
+                true => self.hold_all(turn, Some(ring.owners_of(set).digest()), partitions, w),
+                false => *left.entry(w).or_default() |= &partitions,
+            }
+        }
+        for (w, partitions) in left {
+            self.hold_all(turn, None, partitions, w);
+        }
         self.note_on_disk(turn);
     }
 
-    fn hold_all(&mut self, turn: &Turn, partitions: PartitionSet) {
+    fn hold_all(&mut self, turn: &Turn, owners: Option<u32>, partitions: PartitionSet, w: u8) {
         let batch = turn.store.latest_batch();
         self.must_hear = Audience::Everybody;
-        self.episodes
-            .extend((!partitions.is_empty()).then(|| Episode {
-                owners: None,
-                short: partitions.iter().map(|it| (it, batch)).collect(),
-                partitions,
-                backer: None,
-                backing: Backing::default(),
-                audience: Audience::Everybody,
-                version: self.version,
-            }));
+        self.episodes.push(Episode {
+            owners,
+            short: partitions.iter().map(|it| (it, batch)).collect(),
+            last_short: turn.real_now,
+            partitions,
+            backer: None,
+            backing: Backing::default(),
+            spread: Spread {
+                w,
+                ..Spread::WIDEST
+            },
+            version: self.version,
+        });
     }
 
     /// The node has just merged a short write. That counts once the version that this gives [is announced](Self::is_announced).
@@ -213,7 +246,7 @@ impl Holdings {
         turn: &mut Turn,
         partition: Partition,
         backer: Option<Voter>,
-        audience: Audience,
+        spread @ Spread { audience, w }: Spread,
     ) -> Version {
         if turn.settings.level < Level::V13 {
             turn.peers.doubt_company();
@@ -232,51 +265,71 @@ impl Holdings {
                 partitions: ring.partitions_of(set).collect(),
                 backer,
                 backing: Backing::default(),
-                audience,
+                spread,
                 short: Map::default(),
+                last_short: turn.real_now,
                 version: self.version,
             });
             if self.episodes.len() > MAX_EPISODES {
                 let all = self.all_partitions();
-                self.episodes.clear();
-                self.hold_all(turn, all);
+                let w = self
+                    .episodes
+                    .drain(..)
+                    .map(|it| it.spread.w)
+                    .fold(w, u8::max);
+                self.hold_all(turn, None, all, w);
             }
             self.note_on_disk(turn);
             self.episodes.len() - 1
         });
+        if w > self.episodes[place].spread.w {
+            self.episodes[place].spread.w = w;
+            self.note_on_disk(turn);
+        }
         let episode = &mut self.episodes[place];
-        if episode.backer.take_if(|it| Some(*it) != backer).is_some() || audience > episode.audience
+        if episode.backer.take_if(|it| Some(*it) != backer).is_some()
+            || audience > episode.spread.audience
         {
             self.version += 1;
             episode.version = self.version;
         }
         if episode.version > self.published.0 {
-            episode.audience = match self.scope.covers(episode.partitions.iter()) {
-                true => episode.audience.max(audience),
+            episode.spread.audience = match self.scope.covers(episode.partitions.iter()) {
+                true => episode.spread.audience.max(audience),
                 false => Audience::Everybody,
             };
-            self.must_hear = self.must_hear.max(episode.audience);
+            self.must_hear = self.must_hear.max(episode.spread.audience);
         }
         episode.short.insert(partition, turn.store.latest_batch());
-        (episode.backing).note(backer, partition, &episode.short, turn.now);
+        episode.last_short = turn.real_now;
+        (episode.backing).note(backer, partition, &episode.short, turn.real_now);
         self.awaited = self.awaited.max(episode.version);
         episode.version
     }
 
     /// An owner that holds needs no backer, since reads may as well ask it.
     fn regain_backers(&mut self, turn: &Turn, pulled: Pulled) {
-        for episode in self.episodes.iter_mut().filter(|it| it.backer.is_none()) {
-            let Some(partition) = episode.partitions.first() else {
+        let pulled = &|node, batches: &_| pulled(turn, node, batches);
+        let has_restarted =
+            |it: &mut Voter| turn.peers.run(it.node).is_some_and(|run| run != it.run);
+        for episode in &mut self.episodes {
+            if episode.backer.take_if(has_restarted).is_some() {
+                self.version += 1;
+                (episode.version, episode.backing) = (self.version, Backing::default());
+                self.must_hear = self.must_hear.max(episode.spread.audience);
+            }
+            let Some(partition) = (episode.partitions.first()).filter(|_| episode.backer.is_none())
+            else {
                 continue;
             };
             let owners = turn.view.ring().owners(partition);
             if episode.owners == Some(owners.digest()) && !owners.contains(&turn.me) {
                 episode.backer =
-                    (episode.backing).regain(&owners, &episode.short, turn.now, pulled);
+                    (episode.backing).regain(&owners, &episode.short, turn.real_now, pulled);
             }
             if episode.backer.is_some() {
                 self.version += 1;
-                self.is_to_hear = self.is_to_hear.max(episode.audience);
+                self.is_to_hear = self.is_to_hear.max(episode.spread.audience);
             }
         }
     }
@@ -321,11 +374,20 @@ impl Holdings {
             self.tell_outdated(turn, self.told_per_trickle);
         }
         let held: usize = self.episodes.iter().map(|it| it.partitions.len()).sum();
+        let stowed = self
+            .stowed
+            .by_owners
+            .iter()
+            .map(|it| it.writes.batches.len());
+        let all = held + stowed.sum::<usize>();
         if held == 0 {
-            turn.peers.part_company();
             turn.peers.pushed.forget_short();
         }
-        if turn.now - self.reviewed >= REST_PER_PARTITION * held as u32 && turn.store.is_open() {
+        if all == 0 {
+            turn.peers.part_company();
+        }
+        self.probe_voters(turn);
+        if turn.now - self.reviewed >= REST_PER_PARTITION * all as u32 && turn.store.is_open() {
             self.reviewed = turn.now;
             self.review_episodes(turn);
         }
@@ -353,16 +415,23 @@ impl Holdings {
     }
 
     fn review_episodes(&mut self, turn: &mut Turn) {
-        let before = self.episodes.len();
+        let may_be_lacked = |partition: &Partition, batch: &mut u64| match turn
+            .partitions
+            .of(*partition)
+            .is_owner
+        {
+            true => turn.partitions.everywhere_through(*partition) < Some(*batch),
+            false => turn.partitions.strays().contains(partition),
+        };
+        let (before, stowed) = (self.episodes.len(), self.stowed.by_owners.len());
+        self.stowed.by_owners.retain_mut(|it| {
+            it.writes.batches.retain(may_be_lacked);
+            !it.writes.batches.is_empty()
+        });
         self.episodes.retain_mut(|episode| {
-            episode.short.retain(|partition, batch| {
-                match turn.partitions.of(*partition).is_owner {
-                    true => turn.partitions.everywhere_through(*partition) < Some(*batch),
-                    false => turn.partitions.strays().contains(partition),
-                }
-            });
+            episode.short.retain(may_be_lacked);
             if episode.short.is_empty() {
-                self.is_to_hear = self.is_to_hear.max(episode.audience);
+                self.is_to_hear = self.is_to_hear.max(episode.spread.audience);
             }
             !episode.short.is_empty()
         });
@@ -372,8 +441,8 @@ impl Holdings {
                 (has_changed, self.is_to_hear) = (true, Audience::Everybody);
             }
         }
-        if has_changed {
-            self.version += 1;
+        self.version += u64::from(has_changed);
+        if has_changed || self.stowed.by_owners.len() < stowed {
             self.note_on_disk(turn);
         }
     }
@@ -384,7 +453,7 @@ impl Holdings {
             for partition in turn.partitions.strays().clone().iter() {
                 if turn.partitions.of(partition).ownership == Ownership::Releasing {
                     turn.peers.doubt_company();
-                    self.hold(turn, partition, None, Audience::Everybody);
+                    self.hold(turn, partition, None, Spread::WIDEST);
                 }
             }
         }
@@ -477,6 +546,9 @@ impl Holdings {
 
     /// Takes note of who has acknowledged the state, or has fallen silent.
     pub fn follow_peers(&mut self, turn: &mut Turn, is_reviewing: bool) {
+        if is_reviewing {
+            self.follow_stowed(turn);
+        }
         let due = turn.peers.take_acknowledgers();
         self.tell(turn, due, is_reviewing);
     }
@@ -532,9 +604,22 @@ impl Holdings {
         all
     }
 
+    /// The partitions that it holds or has stowed writes of, each with the largest `w`.
+    fn with_short_writes(&self) -> BTreeMap<Partition, u8> {
+        let held =
+            (self.episodes.iter()).flat_map(|it| it.partitions.iter().zip(repeat(it.spread.w)));
+        let stowed = self.stowed.by_owners.iter().map(|it| &it.writes);
+        let stowed = stowed.flat_map(|it| it.batches.keys().copied().zip(repeat(it.spread.w)));
+        let mut all = Vec::from_iter(held.chain(stowed));
+        all.sort_unstable_by_key(|&(partition, w)| (partition, Reverse(w)));
+        all.dedup_by_key(|it| it.0);
+        all.into_iter().collect()
+    }
+
+    /// The next run cannot know what has become of the voters, so it holds the stowed writes too.
     fn note_on_disk(&self, turn: &mut Turn) {
-        turn.store
-            .put_held_partitions(self.all_partitions().iter().collect());
+        let all = self.with_short_writes().into_iter().collect();
+        turn.store.put_held_partitions(all, turn.settings.level);
     }
 }
 
@@ -543,9 +628,11 @@ impl super::Serve {
         &self.holdings
     }
 
-    /// Call at each beat.
-    pub fn regain_backers(&mut self, turn: &Turn, pulled: Pulled) {
+    /// Ends holdings, or names backers for them, as far as the owners' pulls allow. Call at each beat.
+    pub fn follow_pulls(&mut self, turn: &mut Turn, pulled: Pulled) {
+        self.follow_disk(turn);
         if turn.store.is_open() {
+            self.holdings.send_fences(turn, pulled);
             self.holdings.regain_backers(turn, pulled);
         }
     }

@@ -173,6 +173,8 @@ pub(crate) enum ToReplica {
     Ship(Shipment),
     /// Answered by [`Reply::Answers`]. Since level 13.
     Question(Question),
+    /// "Say what you would say of a write to all these partitions." Answered by [`Reply::Fenced`]. Since level 14.
+    Fence(Steps),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -217,6 +219,7 @@ pub(crate) enum Reply {
     Relayed(super::Relayed),
     /// The home's row has so many bytes, and it has given [no dots](Options::only_if_ordinary). Since level 14.
     Large(usize),
+    Fenced(Acknowledgement),
 }
 
 /// How a write ended, as a home that offered it dots is told.
@@ -518,8 +521,50 @@ pub(crate) enum Keeping {
     /// The write is short, so the replica becomes a holder.
     Holding {
         backer: Option<Voter>,
-        audience: Audience,
+        spread: Spread,
     },
+}
+
+/// How far short writes must get. It takes the byte that was the audience's alone.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "u8", into = "u8")]
+pub(crate) struct Spread {
+    pub audience: Audience,
+    /// The most nodes that any of them was saved on. So many voters must have them, for their holding to end.
+    pub w: u8,
+}
+
+impl Spread {
+    /// As it is below level 14. No number of voters is then enough.
+    pub const UNKNOWN_W: u8 = u8::MAX;
+    /// That of writes of which nothing is known.
+    pub const WIDEST: Self = Self {
+        audience: Audience::Everybody,
+        w: Self::UNKNOWN_W,
+    };
+
+    /// That of these writes and the others together.
+    pub fn with(self, others: Self) -> Self {
+        Self {
+            audience: self.audience.max(others.audience),
+            w: self.w.max(others.w),
+        }
+    }
+}
+
+impl From<u8> for Spread {
+    fn from(packed: u8) -> Self {
+        let audience = [Audience::Followers, Audience::Everybody][usize::from(packed & 1)];
+        let w = Some(packed >> 1).filter(|it| *it > 0);
+        let w = w.unwrap_or(Self::UNKNOWN_W);
+        Self { audience, w }
+    }
+}
+
+impl From<Spread> for u8 {
+    fn from(Spread { audience, w }: Spread) -> Self {
+        Self::from(audience == Audience::Everybody) | w.checked_mul(2).unwrap_or(0)
+    }
 }
 
 /// How far a replica has got with a load.

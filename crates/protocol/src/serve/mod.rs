@@ -151,6 +151,7 @@ impl Serve {
                     Reply::Copy(news) => {
                         (self.saving).hear(turn, from, tag, &Word::of(Places::only(0), news))
                     }
+                    Reply::Fenced(word) => self.holdings.hear_fenced(turn, from, tag.id, word),
                     Reply::Present { .. } | Reply::Synced => {}
                     reply => return Some(Item::Reply(tag, reply)),
                 }

@@ -160,9 +160,7 @@ impl Store {
         }
 
         let held = self.staging.get(layout::HELD_PARTITIONS)?;
-        let held = held.and_then(|it| postcard::from_bytes::<crate::steps::Steps>(&it).ok());
-        let exists = |it: &Partition| it.0 < self.layout.partitions;
-        self.held_partitions = held.map(|it| it.partitions().filter(exists).collect());
+        self.held_partitions = held.and_then(|it| super::held::decode(&it, self.layout.partitions));
         let covers = self.staging.get(layout::COVERS)?;
         stored.covers = (covers.and_then(|it| postcard::from_bytes::<Note>(&it).ok()))
             .filter(|it| it.is_within(self.layout.partitions));

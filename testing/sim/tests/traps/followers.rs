@@ -249,6 +249,29 @@ fn a_hurried_first_read_gets_the_owners_copies_although_a_stand_in_has_died() {
     assert!(matches!(reply, Some(Reply::Found(it)) if has_mug(&it)));
 }
 
+/// A dead owner's word is late, so the others are asked at once. They pull the write only afterwards.
+#[test]
+fn a_first_read_counts_no_vote_from_before_its_holders_were_known() {
+    let mut scene = scene();
+    let (holders, reader) = ([scene.usual[1], scene.usual[2]], scene.reader);
+    scene.save_on(&holders, 2);
+    let cluster = &mut scene.cluster;
+    cluster.crash(scene.usual[0]);
+    cluster.hold(move |it| it.from == reader && holders.contains(&it.to) && it.is(Kind::Roll));
+    let answers = cluster.count(move |it| it.to == reader && it.answers_read());
+    let read = cluster.submit(reader, &scene.key, Request::Read(plainly(2)));
+    assert!(cluster.run_until(seconds(1), |_| answers.get() == 2));
+    cluster.mend_all();
+    let holds = |it: &Cluster, host| it.node(host).unwrap().status().held_partitions > 0;
+    assert!(cluster.run_until(seconds(8), |it| {
+        !holders.iter().any(|host| holds(it, *host))
+    }));
+    cluster.run_for(millis(100));
+    cluster.release();
+    cluster.wait(read);
+    assert_eq!(cluster.says(read), "1 mug");
+}
+
 #[test]
 fn a_first_read_waits_for_a_holder_whose_partner_has_lost_its_disk() {
     let mut scene = scene();

@@ -1,6 +1,7 @@
 //! Nodes are short of processor time, and no node or link fails.
 
 mod backers;
+mod past_trouble;
 mod starvation;
 
 use std::time::Duration;

@@ -13,14 +13,14 @@ use std::time::Duration;
 use cartwheel_ring::{NodeId, Owners, Partition};
 use smallvec::SmallVec;
 
-use crate::Time;
 use crate::serve::peers::Life;
 use crate::serve::route::{Reach, Route, STAND_INS};
 use crate::serve::{
-    Acknowledgement, Audience, Duty, Keeping, Peers, Quorum, Standing, Turn, Voter,
+    Acknowledgement, Audience, Duty, Keeping, Peers, Quorum, Spread, Standing, Turn, Voter,
 };
 use crate::timing::ACKNOWLEDGEMENT_LIFE;
 use crate::timing::serve::{ASK_AGAIN_AFTER, HUNG_PATIENCE, LONG_ROUND_TRIP, PATIENCE};
+use crate::{Level, Time};
 
 #[derive(Clone)]
 pub(super) struct Copies {
@@ -333,12 +333,17 @@ impl Copies {
         if !self.is_short {
             return Keeping::Plain;
         }
+        let w = match turn.settings.level >= Level::V14 {
+            true => self.w as u8,
+            false => Spread::UNKNOWN_W,
+        };
+        let audience = self.audience;
         Keeping::Holding {
             backer: (!self.is_unbacked).then_some(Voter {
                 node: turn.me,
                 run: turn.run,
             }),
-            audience: self.audience,
+            spread: Spread { audience, w },
         }
     }
 

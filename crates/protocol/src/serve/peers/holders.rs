@@ -87,7 +87,7 @@ impl KnownHolders {
         (sets.into_iter().flat_map(|it| &self.by_set[&it])).map(|it| it.1)
     }
 
-    pub(super) fn has(&self, node: NodeId) -> bool {
+    pub fn has(&self, node: NodeId) -> bool {
         self.by_member.contains_key(&node)
     }
 

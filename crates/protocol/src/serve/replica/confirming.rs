@@ -114,7 +114,8 @@ impl Confirming {
 
     fn time(&mut self, turn: &mut Turn, holdings: &Holdings, waiting: Waiting) {
         let timekeeper = &mut turn.leases.timekeeper;
-        if matches!(waiting.reply, Reply::Word(_)) && timekeeper.is_bound(turn.real_now) {
+        let says_it_has_rows = matches!(waiting.reply, Reply::Word(_) | Reply::Fenced(_));
+        if says_it_has_rows && timekeeper.is_bound(turn.real_now) {
             self.untimed.push_back((timekeeper.want_answer(), waiting));
         } else {
             self.send(turn, holdings, waiting);

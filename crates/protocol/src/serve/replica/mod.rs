@@ -127,7 +127,12 @@ impl Replica {
                     return self.store(turn, holdings, (from, tag), shipment);
                 }
                 ToReplica::Store(_) => unreachable!("it has been made a shipment"),
-                ToReplica::Sync if !turn.has_disk() => Reply::Unable,
+                ToReplica::Sync | ToReplica::Fence(_) if !turn.has_disk() => Reply::Unable,
+                ToReplica::Fence(partitions) => {
+                    let word = storing::acknowledgement_of_all(turn, partitions);
+                    let reply = word.map_or(Reply::Unable, Reply::Fenced);
+                    return self.confirming.defer(turn, (from, tag), reply, None);
+                }
                 ToReplica::Sync => {
                     turn.store.force_batch();
                     return self

@@ -12,6 +12,7 @@ use crate::serve::{
     Acknowledgement, CopyNews, Delta, Keeping, Places, Remark, Reply, Shipment, Stored, Tag, Terms,
     Turn, Version, Word,
 };
+use crate::steps::Steps;
 use crate::store::StoreUnavailable;
 
 /// A copy with more gaps than writes in flight explain is missing a share of a hot key's writes, as a stand-in's
@@ -61,10 +62,10 @@ impl Replica {
                 }
             };
             let holding = match terms.keeping {
-                Keeping::Holding { backer, audience } => {
+                Keeping::Holding { backer, spread } => {
                     let row = turn.store.id_of(&load.delta.parcel.key);
                     (turn.peers.pushed).note_short(row, turn.store.latest_batch(), turn.now);
-                    Some(holdings.hold(turn, partition, backer, audience))
+                    Some(holdings.hold(turn, partition, backer, spread))
                 }
                 Keeping::Plain => None,
             };
@@ -201,6 +202,21 @@ impl Replica {
         }
         Ok(Ok(remark))
     }
+}
+
+/// The answer to a [fence](crate::serve::holdings::fences): no more than it would say of a write to any one of these partitions.
+pub(super) fn acknowledgement_of_all(turn: &Turn, partitions: &Steps) -> Option<Acknowledgement> {
+    let exist = partitions.partitions().all(|it| turn.partitions.has(it));
+    let partitions = (partitions.partitions()).take_while(|_| exist && !turn.may_be_reverted);
+    let words = partitions.map(|it| acknowledgement(turn, it));
+    words.reduce(|mut all, mut word| {
+        all.owners = all.owners.filter(|it| word.owners == Some(*it));
+        word.lessees.retain(|it| !all.lessees.contains(it));
+        word.promised.retain(|it| !all.promised.contains(it));
+        all.lessees.extend(word.lessees);
+        all.promised.extend(word.promised);
+        all
+    })
 }
 
 fn acknowledgement(turn: &Turn, partition: Partition) -> Acknowledgement {
