@@ -17,6 +17,10 @@ use crate::{
     Assignment, Field, Line, Row, Span, Timestamp, Value, details_of, is_item, item_detailed_by,
 };
 
+/// It lets a cart of 1,000 lines take 25 to 75 merges in which every line meets, and one of 10 lines 250 or more. It is far
+/// enough below what can be [decoded](crate::packing) for dozens of the largest merges to pass the check together.
+const MOST_BURDEN: usize = 8 << 20;
+
 /// By default every line moves, and quantities add up.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 pub struct Terms {
@@ -57,6 +61,15 @@ impl Terms {
         self.takes_larger || !self.plain.is_empty()
     }
 
+    /// Whether `max` would leave the shopper's cart with more tickets than a read can go through in good time. No later write folds
+    /// those, so the cart is full for such merges until its lines are set or removed. An attempt that has got there already may go on.
+    pub fn overburden(&self, graft: &Row, shopper: &Row) -> bool {
+        self.takes_larger
+            && shopper.burden_of_tickets() > MOST_BURDEN
+            && graft.lines().any(|it| shopper.has_line(it.field))
+            && !graft.live_spans().any(|it| shopper.has_seen_any(it))
+    }
+
     /// What to save of a graft below level 13, given both carts as they were read. An earlier attempt may have saved some of it in the shopper's.
     pub fn fit(&self, graft: &Row, guest: &Row, shopper: &Row) -> Row {
         let own = shopper.before(graft);
@@ -65,7 +78,8 @@ impl Terms {
             let part = graft.only_fields([line.field].into_iter());
             let is_plain = self.plain.contains(line.field);
             let details = || graft.only_fields([&details_of(line.field)[..]].into_iter());
-            match (line.value(), own.line(line.field).as_ref().map(Line::value)) {
+            let own_line = own.line(line.field);
+            match (line.value(), own_line.as_ref().map(|it| (it, it.value()))) {
                 (_, Some(_)) if is_plain => unsent.extend(details().live_spans()),
                 (Value::Number(units), None) if is_plain => {
                     let (number, time) = copied(guest.line(line.field), units);
@@ -73,12 +87,14 @@ impl Terms {
                     // Another merge may be bringing the line as a quantity.
                     instead.push(Row::killing(part.live_spans()).superseded_in(line.field));
                 }
-                (Value::Number(guests), Some(Value::Number(own))) if self.takes_larger => {
+                (Value::Number(guests), Some((own_line, Value::Number(own))))
+                    if self.takes_larger =>
+                {
                     // Details that come with no unit would outlast the line's removal.
                     if guests <= own {
                         unsent.extend(details().live_spans());
                     }
-                    instead.push(raising(line.field, &part, guests, own));
+                    instead.push(raising(own_line, &part, guests, own));
                 }
                 _ => continue,
             }
@@ -89,16 +105,30 @@ impl Terms {
     }
 }
 
-/// The units that raise the shopper's `own` quantity to the guest's, whose graft is `part`.
-fn raising(field: &[u8], part: &Row, guests: i64, own: i64) -> Row {
+/// What raises the `own` quantity of the shopper's `line` to the guest's, whose graft is `part`.
+fn raising(line: &Line, part: &Row, guests: i64, own: i64) -> Row {
+    let (field, lacking) = (line.field, guests.max(own).abs_diff(own));
     let units = part.live_runs().filter(|it| it.0.kind == Kind::Units);
-    let lacking = guests.saturating_sub(own).max(0).unsigned_abs();
     let units = Dots::from_iter(units.map(|it| it.1)).lowest(lacking);
-    // What the shopper is below zero can be more than the guest's units pay.
-    let debt = (lacking - units.count()).min(Span::LIMIT);
-    let paying = (debt > 0).then(|| dots_for("cartwheel max", part, 0, None, debt));
-    let spans = units.spans().chain(paying);
-    Row::merge_all(&mut Vec::from_iter(spans.map(|it| Row::live(field, it))))
+    let mut parts = Vec::from_iter(units.spans().map(|it| Row::live(field, it)));
+    // What the shopper is below zero can be more than the guest's units pay, and more than a lane has dots for.
+    match lacking - units.count() {
+        0 => {}
+        debt @ ..=Span::LIMIT => {
+            let paying = dots_for("cartwheel max", part, 0, None, debt);
+            parts.push(Row::live(field, paying))
+        }
+        _ => {
+            let number = line.assignment_for(guests.saturating_sub_unsigned(units.count()));
+            let latest = line.assignments.iter().map(|it| it.timestamp).max();
+            let (timestamp, value) = (latest.unwrap_or_default(), number.to_string());
+            let bits = number.cast_unsigned();
+            let dot = dots_for("cartwheel max", part, bits, Some(timestamp.0), 1);
+            let value = value.as_bytes();
+            parts.push(Row::assigning(field, Assignment { timestamp, value }, dot))
+        }
+    }
+    Row::merge_all(&mut parts)
 }
 
 /// The number and the time of a copy of a line whose graft has so many `units`. A lane has too few dots for a card's number, or a

@@ -310,3 +310,42 @@ fn a_line_has_the_name_of_its_first_write_in_either_cart() {
         }
     }
 }
+
+#[test]
+fn max_raises_a_line_that_is_further_below_zero_than_a_lane_has_dots() {
+    for (own, guests) in [(-1 << 50, 3), (i64::MIN, 3), (-1 << 50, -7), (-1 << 40, 3)] {
+        let mut cart = Cart::default();
+        cart.write(1, &Row::default(), &[set("mug", own)]);
+        cart.write(1, &Row::default(), &[add("mug", 5)]);
+        let guest = with(7, &[set("mug", guests)]);
+        for _retry in 0..2 {
+            let graft = sent(&max(), "guest", &guest, &cart.row);
+            cart.row = cart.row.merge(&graft);
+            assert_eq!(cart.mugs(), Some(Value::Number(guests)), "from {own}");
+        }
+    }
+}
+
+/// A small guest takes little of a large line, so each view names all the earlier guests. Unchecked, 200 such merges make a row
+/// that no node decodes.
+#[test]
+fn merges_with_max_overburden_a_cart_long_before_it_cannot_be_decoded() {
+    let lines = |quantity| Vec::from_iter((0..1000).map(|it| add(&format!("i{it}"), quantity)));
+    let (mut cart, guest) = (with(1, &lines(1000)), with(7, &lines(1)));
+    let mut merges = 0;
+    while !max().overburden(&guest.graft(merges.to_string().as_bytes()), &cart) {
+        cart = cart.merge(&sent(&max(), &merges.to_string(), &guest, &cart));
+        merges += 1;
+        assert!(merges < 100, "nothing stops them");
+    }
+    assert!(merges >= 25, "{merges}");
+    let cart = Row::decode(&cart.encode()).unwrap();
+    assert!(cart.items().all(|(_, quantity)| quantity == 1000));
+    assert!(cart.cart_bytes_at_most() < 12 << 20);
+
+    let (last, next) = ((merges - 1).to_string(), merges.to_string());
+    let [retry, next] = [last, next].map(|it| guest.graft(it.as_bytes()));
+    assert!(!max().overburden(&retry, &cart) && !Terms::default().overburden(&next, &cart));
+    let emptied = cart.merge(&clear(&cart));
+    assert!(!max().overburden(&next, &emptied.merge(&with(2, &lines(1)))));
+}

@@ -78,6 +78,14 @@ impl Reservation {
         reads: Vec<Read>,
         mut note: impl FnMut(&Read),
     ) -> Result<Vec<Found>, Failure> {
+        // One cart cannot be asked for in several batches, so it may be of any size.
+        if let [only] = &reads[..] {
+            let found = self.read(store, only.clone()).await;
+            if matches!(found, Err(Failure::Refused(_))) {
+                note(only);
+            }
+            return Ok(vec![found?]);
+        }
         let outcome = read_together(&store.handle, &self.client, reads, |read, outcome| {
             if matches!(outcome, Ok(cartwheel_protocol::Reply::Refused(_))) {
                 note(read);

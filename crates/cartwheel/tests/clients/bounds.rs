@@ -351,6 +351,37 @@ fn a_transaction_that_keeps_a_deadline_many_times_takes_little_memory() -> Resul
 }
 
 #[test]
+fn short_commands_that_make_long_strings_stay_within_the_budget() -> Result<()> {
+    const KEYS: usize = 300;
+    let script = "EVAL return(redis.call('SETRANGE',KEYS[1],1000000,'y')) 1 #";
+    for pattern in [
+        "SETRANGE # 1000000 y",
+        script,
+        "MULTI;SETRANGE {#}a 500000 y;SETRANGE {#}b 500000 y;EXEC",
+        "WATCH {#}c;MULTI;SETRANGE {#}a 1000000 y;EXEC",
+    ] {
+        let flags = [
+            "--client-buffer-mib=32",
+            "--row-cache-mib=1",
+            "--write-buffer-mib=8",
+        ];
+        let cluster = one_node(&flags)?;
+        let peak = || peak_memory_mib(cluster.node(NODE).pid().unwrap());
+        let before = peak()?;
+        let for_key = |key: usize| pattern.replace('#', &key.to_string());
+        let commands = Vec::from_iter((0..KEYS).map(for_key));
+        let commands = Vec::from_iter(commands.iter().flat_map(|it| it.split(';')));
+        let replies = redis(&cluster)?.pipeline(&commands)?;
+        let lengths = replies.iter().filter(|it| it.to_string().contains("00001"));
+        assert_eq!(lengths.count(), KEYS, "{pattern}: {:?}", &replies[..4]);
+        let growth = peak()? - before;
+        // The engine and the allocator keep up to half of this. With no budget it takes 1,000 or more.
+        assert!(growth < 700, "{pattern} took {growth} MiB");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_pipeline_that_is_sent_whole_is_answered_if_its_replies_fit() -> Result<()> {
     let cluster = one_node(&["--client-buffer-mib=32", "--client-timeout=600"])?;
     let mut redis = redis(&cluster)?;

@@ -11,11 +11,15 @@
 //! A ticket's dot is derived from its unit's, so a unit has one ticket however often it is sent. A merge that sends a unit with no
 //! ticket ends that dot. Of two copies of a ticket the one with the [earlier view](View::of_a_merge) is kept.
 
+use std::collections::BTreeMap;
+
 use super::{copied, dots_for, raising};
+use crate::by_field::ByField;
 use crate::dots::Dots;
 use crate::graft::ticket_for;
 use crate::labels::{Kind, Label, Labels};
 use crate::moves::among;
+use crate::row::Stage;
 use crate::standby::Standby;
 use crate::view::View;
 use crate::{Assignment, Line, Row, Stamp, Terms, Value, details_of, is_item};
@@ -30,22 +34,40 @@ pub struct Carts<'a> {
     pub shopper: &'a Row,
 }
 
-/// One line of a graft.
-struct Meeting<'a> {
-    field: &'a [u8],
-    graft: &'a Row,
-    carts: Carts<'a>,
+/// What the lines of a graft are worked out against. Each row is taken apart once for all of them.
+struct Sides<'a> {
+    graft: ByField<'a>,
+    /// The same, without the dots that have ended in the shopper's cart.
+    unended: ByField<'a>,
+    guest: ByField<'a>,
+    guests_lines: BTreeMap<&'a [u8], Line<'a>>,
+    shopper: ByField<'a>,
     /// The shopper's cart, without what earlier attempts have brought of the graft.
-    own: &'a Row,
+    own: ByField<'a>,
+}
+
+/// One line of a graft.
+struct Meeting<'a, 's> {
+    field: &'a [u8],
+    sides: &'s Sides<'a>,
+}
+
+/// The tickets that `max` gives to a line's units.
+struct Tickets<'a> {
+    field: &'a [u8],
+    view: View,
+    units: Dots,
+    /// The guest's quantity, and the shopper's own.
+    quantities: [u64; 2],
 }
 
 /// What is to be changed in a graft.
 #[derive(Default)]
-struct Changes {
+struct Changes<'a> {
     /// Its dots that are not sent as they are.
     unsent: Vec<Row>,
     instead: Vec<Row>,
-    tickets: Vec<Row>,
+    tickets: Vec<Tickets<'a>>,
 }
 
 impl Terms {
@@ -61,49 +83,59 @@ impl Terms {
         let units = graft.live_runs().filter(|it| it.0.kind == Kind::Units);
         let units = Dots::from_iter(units.map(|it| it.1).chain(graft.dead().spans()));
         let all_tickets = Row::killing(units.spans().map(ticket_for));
-        let mut changes = Changes::default();
+        let (mut unsent, mut instead, mut tickets) = (Vec::new(), Vec::new(), Row::default());
         if self.depend_on_the_shopper() {
             let shopper = &carts.shopper.merge(&twins);
             let own = &shopper.before(&shopper.and_twins(&graft.merge(&all_tickets)));
-            let carts = Carts { shopper, ..carts };
+            let unended = &graft.without(&shopper.ended());
+            let sides = Sides {
+                graft: ByField::of(&graft),
+                unended: ByField::of(unended),
+                guest: ByField::of(carts.guest),
+                guests_lines: lines_by_field(carts.guest),
+                shopper: ByField::of(shopper),
+                own: ByField::of(own),
+            };
+            let (own_lines, mut changes) = (lines_by_field(own), Changes::default());
             for line in graft.lines().filter(|line| is_item(line.field)) {
-                let (field, graft) = (line.field, &graft);
-                let meeting = Meeting {
-                    field,
-                    graft,
-                    carts,
-                    own,
-                };
-                self.settle(line.value(), &meeting, &mut changes);
+                let (field, sides) = (line.field, &sides);
+                let meeting = Meeting { field, sides };
+                self.settle(line.value(), own_lines.get(field), &meeting, &mut changes);
             }
+            tickets = Tickets::given(&changes.tickets, own, &graft);
+            (unsent, instead) = (changes.unsent, changes.instead);
         }
-        let unsent = Row::merge_all(&mut changes.unsent);
-        changes.instead.extend([graft.without(&unsent), twins]);
-        let lines = Row::merge_all(&mut changes.instead);
+        let unsent = Row::merge_all(&mut unsent);
+        instead.extend([graft.without(&unsent), twins]);
+        let lines = Row::merge_all(&mut instead);
         // A unit that has come already keeps the ticket that it came with.
         let sent = Row::killing(lines.live_spans().map(ticket_for));
-        changes.tickets.push(among(carts.shopper, &sent));
-        let tickets = Row::merge_all(&mut changes.tickets);
+        let tickets = among(carts.shopper, &sent).merge(&tickets);
         (lines, all_tickets.without(&tickets).merge(&tickets))
     }
 
-    fn settle(&self, guests: Value, meeting: &Meeting, changes: &mut Changes) {
-        let own = meeting.own.line(meeting.field);
-        match (guests, own.as_ref().map(Line::value)) {
+    fn settle<'a>(
+        &self,
+        guests: Value,
+        own_line: Option<&Line>,
+        meeting: &Meeting<'a, '_>,
+        changes: &mut Changes<'a>,
+    ) {
+        match (guests, own_line.map(|it| (it, it.value()))) {
             _ if self.plain.contains(meeting.field) => {
                 meeting.copy(guests, changes);
-                if own.is_some() {
+                if own_line.is_some() {
                     meeting.stand_by(&details_of(meeting.field), changes);
                 }
             }
-            (Value::Number(guests), Some(Value::Number(own))) if self.takes_larger => {
+            (Value::Number(guests), Some((line, Value::Number(own)))) if self.takes_larger => {
                 if guests > 0 && (own > 0 || meeting.has_brought_tickets()) {
                     changes.tickets.push(meeting.tickets(guests, own.max(0)));
                 } else if guests <= own {
                     meeting.copy(Value::Number(guests), changes);
                 } else {
                     let part = meeting.part(meeting.field);
-                    (changes.instead).push(raising(meeting.field, &part, guests, own));
+                    changes.instead.push(raising(line, &part, guests, own));
                     changes.unsent.push(Row::killing(part.live_spans()));
                 }
                 if guests <= own {
@@ -115,14 +147,46 @@ impl Terms {
     }
 }
 
-impl Meeting<'_> {
+fn lines_by_field(row: &Row) -> BTreeMap<&[u8], Line<'_>> {
+    row.lines().map(|line| (line.field, line)).collect()
+}
+
+impl Tickets<'_> {
+    fn for_lowest(&self, count: u64) -> Row {
+        let units = self.units.lowest(count);
+        (self.view).given_to(self.field, &units.spans().map(ticket_for).collect())
+    }
+
+    /// Every unit gets one, unless they would then also take the units that pay what the shopper's `own` line owes.
+    fn given(lines: &[Self], own: &Row, graft: &Row) -> Row {
+        if lines.is_empty() {
+            return Row::default();
+        }
+        let for_all = Vec::from_iter(lines.iter().map(|it| it.for_lowest(it.quantities[0])));
+        let outcome = (own
+            .merge(graft)
+            .merge(&Row::merge_all(&mut for_all.clone())))
+        .only_fields(lines.iter().map(|it| it.field));
+        let outcome = BTreeMap::from_iter(outcome.items());
+        let given = lines.iter().zip(for_all).map(|(line, for_all)| {
+            let [guests, own] = line.quantities;
+            match outcome.get(line.field).is_none_or(|it| *it < guests) {
+                true => line.for_lowest(guests.min(own)),
+                false => for_all,
+            }
+        });
+        Row::merge_all(&mut Vec::from_iter(given))
+    }
+}
+
+impl<'a> Meeting<'a, '_> {
     fn part(&self, field: &[u8]) -> Row {
-        self.graft.only_fields([field].into_iter())
+        self.sides.graft.part(field)
     }
 
     fn standby(&self, field: &[u8]) -> Standby {
-        let line = self.own.only_fields([self.field].into_iter());
-        Standby::behind(self.carts.shopper, field, &line)
+        let Sides { shopper, own, .. } = self.sides;
+        Standby::behind(shopper.row, field, &own.part(self.field))
     }
 
     /// Sends the values of the line, or of its details, as standbys.
@@ -131,7 +195,7 @@ impl Meeting<'_> {
         for (label, dots) in part.live_runs() {
             if label.kind == Kind::Assignment {
                 changes.instead.push(standby.holding(label, dots));
-            } else if !self.own.has_line(field) {
+            } else if !self.sides.own.row.has_line(field) {
                 // Units that were added beside a text do not show, and are kept.
                 continue;
             }
@@ -145,14 +209,14 @@ impl Meeting<'_> {
             return self.stand_by(self.field, changes);
         };
         let part = self.part(self.field);
-        let (number, timestamp) = copied(self.carts.guest.line(self.field), units);
+        let (number, timestamp) = copied(self.sides.guests_lines.get(self.field).cloned(), units);
         let (bits, value) = (number.cast_unsigned(), number.to_string());
         let dot = dots_for("cartwheel plain", &part, bits, Some(timestamp.0), 1);
         let value = value.as_bytes();
         let label = Labels::of_assignment(None, self.field, Assignment { timestamp, value });
         // A checkout knows the copy by the name of the line's oldest write.
-        let original = self.carts.guest.only_fields([self.field].into_iter());
-        let original = original.stamped_as_in(self.carts.guest);
+        let guest = &self.sides.guest;
+        let original = guest.part(self.field).stamped_as_in(guest.row);
         let name = (original.oldest_writes().get(self.field)).and_then(|it| it.2);
         let stamp = name.map(|_| Stamp {
             name,
@@ -167,30 +231,25 @@ impl Meeting<'_> {
 
     /// Whether an earlier attempt has.
     fn has_brought_tickets(&self) -> bool {
-        let tickets = Row::killing(self.part(self.field).live_spans().map(ticket_for));
-        among(self.carts.shopper, &tickets).live_spans().count() > 0
+        let (part, shopper) = (self.part(self.field), self.sides.shopper.row);
+        let tickets = part.live_spans().map(ticket_for);
+        (tickets.flat_map(|it| shopper.runs_within(it)))
+            .any(|run| shopper.stage(run.state) == Stage::Live)
     }
 
-    fn tickets(&self, guests: i64, own: i64) -> Row {
-        let (field, part) = (self.field, self.part(self.field));
-        let line = self.own.only_fields([field].into_iter());
-        let books = line.books(field);
+    fn tickets(&self, guests: i64, own: i64) -> Tickets<'a> {
+        let (field, sides) = (self.field, self.sides);
+        let books = sides.own.books(field);
         let untaken = books.units.without(&books.taken(std::iter::empty()).0);
-        let seen = line.with_twins(&untaken.or(&books.assigned()));
-        let view = View::of_a_merge(seen, self.carts.shopper.books(field).ranks());
+        let seen = sides.own.row.with_twins(&untaken.or(&books.assigned()));
         // A ticket for a unit that she has removed would take another.
-        let units = part.without(&self.carts.shopper.ended());
+        let units = sides.unended.part(field);
         let units = units.live_runs().filter(|it| it.0.kind == Kind::Units);
-        let units = Dots::from_iter(units.map(|it| it.1));
-        let tickets = |count: i64| {
-            let units = units.lowest(count.unsigned_abs());
-            view.given_to(field, &units.spans().map(ticket_for).collect())
-        };
-        // Tickets would also take the units that pay what her line owes.
-        let all = tickets(guests);
-        match line.merge(&part).merge(&all).quantity(field) < guests.unsigned_abs() {
-            true => tickets(guests.min(own)),
-            false => all,
+        Tickets {
+            field,
+            view: View::of_a_merge(seen, sides.shopper.books(field).ranks()),
+            units: units.map(|it| it.1).collect(),
+            quantities: [guests, own].map(i64::unsigned_abs),
         }
     }
 }

@@ -6,7 +6,9 @@
 use std::mem::take;
 use std::time::Duration;
 
+use cartwheel_causal::Timestamp;
 use cartwheel_channel::HANDFUL;
+use cartwheel_ring::NodeId;
 use smallvec::smallvec;
 
 use super::back_off::{BackOff, Name};
@@ -16,7 +18,7 @@ use crate::idempotency::IdempotencyId;
 use crate::local::Local;
 use crate::message::Id;
 use crate::serve::quorum::Verdict;
-use crate::serve::{Ballot, Cause, Lack, Manner, Particulars, Seat, Setback, Subject};
+use crate::serve::{self, Ballot, Cause, Lack, Manner, Particulars, Seat, Setback, Subject};
 use crate::time::millis;
 use crate::timing::write::ANSWER_WITHIN;
 use crate::{Evidence, Level, Map, Read, Reads, Refusal, Time};
@@ -224,7 +226,7 @@ impl Ballots {
 
 /// A ballot that is under way, with the readers of each key.
 pub(super) struct Balloting {
-    pub ballot: Ballot,
+    ballot: Ballot,
     parties: Vec<Party>,
     line: u32,
     watch: Watch,
@@ -232,6 +234,9 @@ pub(super) struct Balloting {
     since: Time,
     /// If it has one key.
     backs_off: Option<Name>,
+    /// Whether the copies of its only key have the reader's tokens, and the cause that they lack. To find that out, they must all be
+    /// decoded and merged. So it is kept until another comes, however often the ballot is looked at meanwhile.
+    so_far: Option<(bool, Option<Timestamp>)>,
 }
 
 impl Balloting {
@@ -257,7 +262,13 @@ impl Balloting {
             watch: Watch::new(local),
             since: local.now,
             backs_off,
+            so_far: None,
         }
+    }
+
+    pub fn hear(&mut self, local: &mut Local, from: NodeId, round: u16, reply: serve::Reply) {
+        self.so_far = None;
+        self.ballot.hear(&mut local.turn(), from, round, reply);
     }
 
     pub fn advance(&mut self, local: &mut Local, desk: &mut Desk) -> Progress {
@@ -308,10 +319,13 @@ impl Balloting {
         if after.is_none() && party[0].apart() == Apart::No {
             return Some(Lack::Nothing);
         }
-        let reading = (self.ballot).reading(&mut local.turn(), Id(0), 0, party[0].read());
-        let merged = reading.as_ref().and_then(|it| it.merged());
-        let has_tokens = after.is_none_or(|after| merged.is_some_and(|it| it.covers(after)));
-        let cause = match merged.and_then(|it| party[0].lacked_cause(it)) {
+        let (has_tokens, lacked) = *self.so_far.get_or_insert_with(|| {
+            let reading = (self.ballot).reading(&mut local.turn(), Id(0), 0, party[0].read());
+            let merged = reading.as_ref().and_then(|it| it.merged());
+            let has_tokens = after.is_none_or(|after| merged.is_some_and(|it| it.covers(after)));
+            (has_tokens, merged.and_then(|it| party[0].lacked_cause(it)))
+        });
+        let cause = match lacked {
             None => None,
             Some(since) => {
                 let cause = causes::judge(local, &canvass.poll.owners, self.since, since);
@@ -398,6 +412,7 @@ impl Balloting {
             parties: vec![party],
             since: local.now,
             backs_off: None,
+            so_far: None,
             ..*self
         };
         desk.reads.go_on_polling(id, balloting);

@@ -16,12 +16,23 @@ use crate::Map;
 /// What the rows in hand may have in all. A larger one goes alone.
 const MOST_BYTES: usize = 16 << 20;
 
+/// The sizes of so many rows are remembered. Each gets room so many times before its size is asked again.
+const MOST_KNOWN: usize = 512;
+const USES_OF_A_SIZE: u8 = 16;
+
 /// A row counts for as long as any request has a clone of this.
 #[derive(Clone)]
 pub(super) struct Room(#[expect(dead_code, reason = "only its count is read")] Arc<()>);
 
+struct Known {
+    bytes: usize,
+    room: Weak<()>,
+    uses_left: u8,
+}
+
 pub(super) struct LargeRows<T> {
-    in_hand: Map<Key, (usize, Weak<()>)>,
+    /// Those that have room, and some that have had it.
+    known: Map<Key, Known>,
     waiting: VecDeque<(Key, usize, T)>,
     /// The oldest and the newest take turns: so none waits for ever, and a lone request does not wait for another client's flood.
     is_newest_next: bool,
@@ -30,7 +41,7 @@ pub(super) struct LargeRows<T> {
 impl<T> Default for LargeRows<T> {
     fn default() -> Self {
         Self {
-            in_hand: Map::default(),
+            known: Map::default(),
             waiting: VecDeque::new(),
             is_newest_next: false,
         }
@@ -42,30 +53,45 @@ impl<T> LargeRows<T> {
         self.waiting.push_back((key, bytes, request));
     }
 
-    /// The room that a key has already. There is none while others wait, or a busy key would never give it up.
-    pub fn share(&self, key: &Key) -> Option<Room> {
-        (!self.in_hand.is_empty() && self.waiting.is_empty()).then_some(())?;
-        self.in_hand.get(key)?.1.upgrade().map(Room)
+    /// Room for a key that is known to be large, which spares its request being turned back. There is none while others wait, or
+    /// a busy key would never give its room up.
+    pub fn share(&mut self, key: &Key) -> Option<Room> {
+        (!self.known.is_empty() && self.waiting.is_empty()).then_some(())?;
+        let known = self.known.get(key)?;
+        if let Some(room) = known.room.upgrade() {
+            return Some(Room(room));
+        }
+        let (bytes, uses_left) = (known.bytes, known.uses_left.checked_sub(1)?);
+        self.make_room(key, bytes, uses_left)
     }
 
     /// The next request for which there is room now.
     pub fn admit(&mut self) -> Option<(T, Room)> {
         let last = self.waiting.len().checked_sub(1)?;
         let place = if self.is_newest_next { last } else { 0 };
-        self.in_hand.retain(|_, (_, room)| room.strong_count() > 0);
-        let (key, bytes, _) = &self.waiting[place];
-        let room = match self.in_hand.get(key).and_then(|(_, it)| it.upgrade()) {
-            Some(shared) => shared,
-            None => {
-                let held: usize = self.in_hand.values().map(|(bytes, _)| bytes).sum();
-                let room = (held == 0 || held + bytes <= MOST_BYTES).then(|| Arc::new(()))?;
-                (self.in_hand).insert(key.clone(), (*bytes, Arc::downgrade(&room)));
-                room
-            }
-        };
+        let (key, bytes) = (self.waiting[place].0.clone(), self.waiting[place].1);
+        let shared = self.known.get(&key).and_then(|it| it.room.upgrade());
+        let room = (shared.map(Room)).or_else(|| self.make_room(&key, bytes, USES_OF_A_SIZE))?;
         self.is_newest_next ^= true;
         let (.., request) = self.waiting.remove(place)?;
-        Some((request, Room(room)))
+        Some((request, room))
+    }
+
+    fn make_room(&mut self, key: &Key, bytes: usize, uses_left: u8) -> Option<Room> {
+        let has_room = |it: &Known| it.room.strong_count() > 0;
+        if self.known.len() >= MOST_KNOWN {
+            self.known.retain(|_, it| has_room(it));
+        }
+        let in_hand = self.known.values().filter(|it| has_room(it));
+        let held: usize = in_hand.map(|it| it.bytes).sum();
+        let new = (held == 0 || held + bytes <= MOST_BYTES).then(|| Arc::new(()))?;
+        let known = Known {
+            bytes,
+            room: Arc::downgrade(&new),
+            uses_left,
+        };
+        self.known.insert(key.clone(), known);
+        Some(Room(new))
     }
 
     /// Takes out the requests that nobody waits for any more.

@@ -38,7 +38,7 @@ impl LargeWrites {
         (self.line).wait(destination.key.clone(), bytes, (local.now, write));
     }
 
-    pub fn share(&self, to: &Destination) -> Option<Room> {
+    pub fn share(&mut self, to: &Destination) -> Option<Room> {
         self.line.share(&to.key)
     }
 

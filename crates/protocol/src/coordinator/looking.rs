@@ -54,7 +54,7 @@ impl Looks {
         self.waiting.values().map(|it| (&it.destination, it.since))
     }
 
-    pub fn begin_reads(&mut self, local: &mut Local, reads: &mut Ballots, large: &LargeWrites) {
+    pub fn begin_reads(&mut self, local: &mut Local, reads: &mut Ballots, large: &mut LargeWrites) {
         for mut waiting in std::mem::take(&mut self.arriving) {
             local.counters.looks += 1;
             let (ticket, writer) = (own_ticket(local), &mut waiting.writer);

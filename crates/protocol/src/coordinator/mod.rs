@@ -145,7 +145,7 @@ impl UnderWay {
         reply: serve::Reply,
     ) -> Progress {
         match self {
-            Self::Ballot(it) => (it.ballot).hear(&mut local.turn(), from, tag.round, reply),
+            Self::Ballot(it) => it.hear(local, from, tag.round, reply),
             Self::Read(readers) => readers
                 .reading
                 .hear(&mut local.turn(), from, tag.round, reply),
@@ -299,7 +299,7 @@ impl Coordinator {
         let desk = &mut self.desk;
         desk.recounts
             .begin_reads(local, &mut desk.relayed, &mut desk.reads);
-        (desk.looks).begin_reads(local, &mut desk.reads, &desk.large_writes);
+        (desk.looks).begin_reads(local, &mut desk.reads, &mut desk.large_writes);
         while let Some((ticket, reply)) = local.own_replies.pop() {
             desk.take_own_reply(local, ticket, reply);
         }

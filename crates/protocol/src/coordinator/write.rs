@@ -152,7 +152,10 @@ impl Writing {
         self.errand.is_for_busy_key = desk.busy_keys.contains(&route.key);
         self.errand.is_for_hot_key = desk.busy_keys.is_hot(&route.key, local.now);
         let claim = riders[0].turn.as_ref().map(|(claim, _)| claim.clone());
-        if let Some(room) = desk.large_writes.share(route) {
+        if self.save.is_none()
+            && riders.iter().any(Writer::may_wait_for_room)
+            && let Some(room) = desk.large_writes.share(route)
+        {
             (riders.iter_mut()).for_each(|it| it.room = Some(room.clone()));
         }
         let waiting = || riders.iter().filter(|writer| writer.needs_dots());
