@@ -798,6 +798,16 @@ fn a_delete_that_finds_nothing_leaves_a_deadline_that_it_could_not_see() {
 mod known_issues {
     use super::*;
 
+    #[test]
+    #[should_panic = "the write has expired"]
+    fn a_write_that_knew_nothing_of_a_delete_that_saw_nothing_is_spared() {
+        let nothing = Row::default();
+        let (given, deleted) = (set(&nothing, 2, "ada", Some(10)), delete(&nothing, 3));
+        let far = set_keeping_deadline(&given, 4, "admin").merge(&deleted);
+        let shown = get(&far, 11);
+        assert_eq!(shown.as_deref(), Some("admin"), "the write has expired");
+    }
+
     /// A sign is on every earlier dot of its lane too. No deadline may list one that is on a dot which its read has not seen.
     #[test]
     #[should_panic = "the cart has lost its deadline"]

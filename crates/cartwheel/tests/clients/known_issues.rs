@@ -127,3 +127,28 @@ fn a_checkout_stands_although_its_repeat_beyond_a_split_gets_nothing() {
         Ok(())
     });
 }
+
+/// A client that has fetched a new map sends a key's next command to its new node, while the old one has yet to read the last.
+#[test]
+#[should_panic = "the pushes have swapped places"]
+fn commands_that_are_not_awaited_keep_their_order_across_two_nodes() {
+    run(|| {
+        let mut cluster = three_nodes()?;
+        let mut old = redis(&cluster)?;
+        old.call("PING")?;
+        let joiner = cluster.join("east")?;
+        cluster.settle()?;
+        let mut new = Redis::connect(cluster.node(&joiner).redis_addr)?;
+        cluster.pause(NODE)?;
+        old.send(b"RPUSH k 1\r\n")?;
+        new.say("RPUSH k 2")?;
+        cluster.resume(NODE)?;
+        old.receive()?;
+        let list = cluster.wait_for("both pushes to show", |_| {
+            ensure!(new.say("LLEN k")? == ":2");
+            new.call("LRANGE k 0 -1")
+        })?;
+        assert_eq!(list.to_string(), "[1 2]", "the pushes have swapped places");
+        Ok(())
+    });
+}

@@ -154,3 +154,32 @@ fn an_add_with_an_idempotency_key_is_kept_once_beside_text_that_its_home_has_mis
     assert!(matches!(mugs.value(), Value::Bytes(b"blue")));
     assert_eq!(mugs.added, 1);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// It cannot be taken back, since its retry would pass for saved.
+    #[test]
+    #[should_panic = "an add to text was saved"]
+    fn an_add_is_refused_for_text_that_its_home_has_missed() {
+        let (key, mut cluster) = (cart("k"), cluster_of(1));
+        let write = |change| Write::of(key.clone(), Edit::Cart(vec![change]));
+        cluster.hold(|it| {
+            it.to == 2 && ((it.from == 0 && it.carries_write()) || it.perhaps().is_background())
+        });
+        let (field, value) = (b"mug"[..].into(), "blue".into());
+        cluster.ask_unrecorded(
+            0,
+            Request::Write(write(Change::Set { field, value }).into()),
+        );
+        let (field, quantity) = (b"mug"[..].into(), 1);
+        let add = Write {
+            needs_numbers: true,
+            idempotency_key: Some("click".into()),
+            ..write(Change::Add { field, quantity })
+        };
+        let reply = cluster.ask_unrecorded(2, Request::Write(add.into()));
+        let is_saved = matches!(reply, Some(Reply::Saved(_)));
+        assert!(!is_saved, "an add to text was saved");
+    }
+}

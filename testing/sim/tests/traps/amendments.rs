@@ -485,3 +485,40 @@ fn a_renewal_that_is_turned_back_leaves_the_rest_of_its_shipment_alone() {
     }
     assert_eq!(cluster.counters().get("renewals_turned_back"), 1);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The home has missed a lifetime of 10 ms, and stores the next renewal at once. Its entry crashes before it can void that.
+    #[test]
+    #[should_panic = "the pen has expired"]
+    fn a_renewal_of_an_expired_cart_takes_no_later_add_although_its_entry_crashes() {
+        for moment in (0..15).map(|it| millis(2 * it)) {
+            let key = cart("k");
+            let (mut cluster, [a, _, c]) = nine(&key);
+            let [entry, _] = neighbours(&cluster, c);
+            cluster.run_for(seconds(2));
+            mug_for(seconds(10), &mut cluster, a, &key);
+            cluster.run_for(millis(200));
+            cluster.begin_unrecorded(c, renewal(&key, None, seconds(10)));
+            cluster.run_for(millis(35));
+            assert!(cluster.take_unrecorded().is_some());
+            let far = Vec::from_iter(
+                cluster
+                    .hosts()
+                    .filter(|it| cluster.dc(*it) != cluster.dc(c)),
+            );
+            cluster.hold(move |it| it.to == c && far.contains(&it.from) && it.may_bring_write());
+            give_deadline(&mut cluster, a, &key, millis(10));
+            cluster.run_for(millis(10));
+            cluster.begin_unrecorded(entry, renewal(&key, None, seconds(20)));
+            cluster.run_for(moment);
+            cluster.crash(entry);
+            cluster.release();
+            cluster.run_for(seconds(5));
+            cluster.save(c, &key, add("pen", 1));
+            cluster.run_for(seconds(30));
+            assert_eq!(cluster.shows(a, &key), "1 pen", "the pen has expired");
+        }
+    }
+}

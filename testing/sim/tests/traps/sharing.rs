@@ -924,3 +924,20 @@ fn adds_that_are_saved_together_are_not_told_of_an_earlier_retry_twice() {
         assert!(matches!(reported, Some(101..=150)), "{reported:?}");
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    /// C has answered with its 300 pens, and with the receipt of the only retry.
+    #[test]
+    #[should_panic = "the read left out a copy"]
+    fn a_degraded_read_has_every_write_of_the_owners_that_answered() {
+        let (key, mut cluster) = with_receipts_that_cannot_be_compared();
+        let read = cluster.read_with(A, &key, of_every_owner());
+        let shown = cluster.says(read);
+        assert_eq!(
+            shown, "1 mug, 900 pen (degraded)",
+            "the read left out a copy"
+        );
+    }
+}

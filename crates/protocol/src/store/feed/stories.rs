@@ -396,3 +396,23 @@ fn an_expiry_can_be_told_after_a_checkout_beyond_a_split_that_never_heard_of_it(
         .gets(|_| near.row);
     assert_eq!(far.tells(), ["mug expired"]);
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "the earlier cart comes last"]
+    fn a_checkout_beyond_a_split_is_told_after_an_expiry_that_it_never_heard_of() {
+        let (mut near, mut far) = (Owner::of_a_mug(), Owner::new());
+        near.gets(|it| lapse(it, 11));
+        far.gets(|it| put(it, 12, "pen"))
+            .gets(|it| remove(it, 13, "pen"))
+            .gets(|_| near.row);
+        let told = far.tells();
+        assert_eq!(
+            told.last().unwrap(),
+            "delete",
+            "the earlier cart comes last"
+        );
+    }
+}
