@@ -10,7 +10,9 @@ use cartwheel_ring::{
 };
 use smallvec::SmallVec;
 
-use crate::expiry::{self, Agreement, Asked, Clearance, Handover, Horizon, Machine, WallClock};
+use crate::expiry::{
+    self, Agreement, Asked, Burdens, Clearance, DiskNews, Handover, Horizon, Machine, WallClock,
+};
 use crate::health::{FailureDetector, Health};
 use crate::identity::{Contacts, Name, StoredName, WakeCheck};
 
@@ -550,8 +552,16 @@ impl Local {
         let (needed, now) = (self.clocks_needed(), self.now);
         self.agreement
             .heard(own, theirs, sent, needed, now, self.real_now);
-        if let Some(handover) = news.handover.filter(|_| self.view.is_present(from)) {
+        let (handover, burdens) = match news.disk {
+            DiskNews::Unreadable => return,
+            DiskNews::Plain(handover) => (handover, Burdens::default()),
+            DiskNews::Burdened(handover, burdens) => (handover, burdens),
+        };
+        if self.view.is_present(from) {
             self.horizon.heard(from, asked, handover, self.now);
+            if let Some(asked) = asked {
+                self.horizon.heard_burdens(from, asked.sent, burdens);
+            }
         }
     }
 
@@ -563,9 +573,19 @@ impl Local {
         if let Some(handover) = handover.as_mut().filter(|_| must_tell) {
             handover.done_before = Some(Time::default());
         }
+        let burdens = Burdens {
+            is_catching_up: !self.partitions.catching_up().is_empty(),
+            holds_short_writes: self.horizon.holds_short_writes,
+        };
+        let are_of_use =
+            self.settings.level >= crate::Level::V14 && !self.horizon.volumes.is_empty();
         ForExpiry {
             clock: self.own_clock(),
-            handover,
+            disk: match handover {
+                None => DiskNews::Unreadable,
+                Some(handover) if are_of_use => DiskNews::Burdened(handover, burdens),
+                Some(handover) => DiskNews::Plain(handover),
+            },
         }
     }
 
@@ -575,7 +595,8 @@ impl Local {
 
     pub fn awaited_volumes(&self) -> impl Iterator<Item = &Absence> {
         let are_awaited = self.awaits_volumes();
-        (self.horizon.volumes.all()).filter(move |it| are_awaited && it.cause == Cause::Replaced)
+        (self.horizon.volumes.suspects())
+            .filter(move |it| are_awaited && it.cause == Cause::Replaced)
     }
 
     pub fn store_founded(&mut self) {

@@ -22,7 +22,7 @@ use cartwheel_ring::{Absence, NodeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::volumes::Volumes;
+use super::volumes::{Said, Volumes};
 use crate::membership::View;
 use crate::message::Id;
 use crate::time::millis;
@@ -41,6 +41,22 @@ pub(crate) struct Handover {
     pub done_before: Option<Time>,
 }
 
+/// What a pong says of its sender's disk. Level 13 has only the first two, as an option.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum DiskNews {
+    Unreadable,
+    Plain(Handover),
+    /// Only while some disk is absent.
+    Burdened(Handover, Burdens),
+}
+
+/// Why the rows of a member's own partitions may be on too few disks. [Absences](super::volumes) wait for that, and the horizon does not.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Burdens {
+    pub is_catching_up: bool,
+    pub holds_short_writes: bool,
+}
+
 /// When a ping was sent.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Asked {
@@ -56,6 +72,7 @@ struct Account {
     cleared: Option<Asked>,
     /// A later ping, and when that arrived.
     pending: Option<(Asked, Time)>,
+    said: Said,
 }
 
 /// One account for each member.
@@ -67,6 +84,8 @@ pub(crate) struct Horizon {
     /// As [`Handover::done_before`], for this node, and for the life of its disk that is named.
     pub own_done_before: Option<(Id, Time)>,
     pub volumes: Volumes,
+    /// This node did at its last beat.
+    pub holds_short_writes: bool,
     /// Reads are degraded until the horizon has passed this.
     pub wanted: Option<Timestamp>,
 }
@@ -91,6 +110,7 @@ impl Horizon {
                 run,
                 cleared,
                 pending,
+                said: Said::default(),
             };
             self.accounts.insert(member, account);
         }
@@ -114,10 +134,25 @@ impl Horizon {
         self.doubted = now;
     }
 
-    /// The absences that can be closed, since other members have handed over what was on their disks.
+    /// Call after [`Self::heard`], with the rest of that pong.
+    pub fn heard_burdens(&mut self, member: NodeId, sent: Time, burdens: Burdens) {
+        let Some(Account { cleared, said, .. }) = self.accounts.get_mut(&member) else {
+            return;
+        };
+        if !burdens.holds_short_writes {
+            said.cleared = said.cleared.max(cleared.unwrap_or_default().sent.min(sent));
+        }
+        let latest = match burdens.is_catching_up {
+            true => &mut said.catching_up,
+            false => &mut said.caught_up,
+        };
+        *latest = sent.max(*latest);
+    }
+
+    /// The absences that can be closed, since what was on their disks is on enough others.
     pub fn review_volumes(&mut self, view: &View, w: usize) -> Vec<Absence> {
-        let cleared = |member| self.accounts.get(&member)?.cleared;
-        (self.volumes).review(view, w, |it| cleared(it).unwrap_or_default().sent)
+        let said = |member| self.accounts.get(&member).map(|it| it.said);
+        (self.volumes).review(view, w, |it| said(it).unwrap_or_default())
     }
 
     pub fn forget(&mut self, member: NodeId) {

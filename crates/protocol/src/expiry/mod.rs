@@ -45,7 +45,7 @@ use cartwheel_expiry::{records, timeline};
 
 pub(crate) use self::clocks::{Agreement, Machine, WallClock, clocks_needed};
 pub use self::horizon::RENEWAL_GRACE;
-pub(crate) use self::horizon::{Asked, Clearance, Handover, Horizon};
+pub(crate) use self::horizon::{Asked, Burdens, Clearance, DiskNews, Handover, Horizon};
 pub(crate) use self::lone_clock::{has_a_lone_clock, lone_birth};
 pub(crate) use self::offsets::{Estimate, Offsets};
 pub(crate) use self::verdict::{Ending, Findings, Verdict, expires_between, judge};

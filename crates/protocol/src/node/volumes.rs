@@ -30,6 +30,7 @@ impl Node {
 
     pub(super) fn beat_volumes(&mut self) {
         let local = &mut self.local;
+        local.horizon.holds_short_writes = self.serve.holdings().short_writes().next().is_some();
         if local.horizon.volumes.is_empty() || !local.view.founded {
             return;
         }

@@ -252,3 +252,74 @@ fn a_new_data_center_does_not_wait_for_volumes() {
     (0..3).for_each(|_| _ = cluster.join_with_care(3));
     assert!(cluster.run_until(seconds(40), |it| it.step_at(asked) >= Step::Second));
 }
+
+/// They start on empty disks five seconds apart, while no row travels, and well after the old deadline on their own.
+fn go_in_turn(mut cluster: Cluster, key: &Key, hosts: [Host; 2], is_first_removed: bool) {
+    let disks = hosts.map(|host| cluster.snapshot(host));
+    let held = key.clone();
+    cluster.hold(move |item| item.carries_rows_of(&held));
+    cluster.mend_all();
+    for (place, host) in hosts.into_iter().enumerate() {
+        cluster.wipe(host);
+        match place == 0 && is_first_removed {
+            true => assert!(cluster.remove(host, hosts[1])),
+            false => cluster.start(host),
+        }
+        cluster.run_for(seconds(5));
+    }
+    // What the old disks had sent is lost with their links.
+    let lagging = Vec::from_iter(cluster.hosts().filter(|it| !hosts.contains(it)));
+    lagging.iter().for_each(|host| cluster.crash(*host));
+    cluster.take_held();
+    cluster.release();
+    lagging.iter().for_each(|host| cluster.start(*host));
+    cluster.run_for(seconds(90));
+    for (host, disk) in hosts.into_iter().zip(disks).skip(is_first_removed.into()) {
+        cluster.roll_back(disk);
+        cluster.start(host);
+    }
+    heal(&mut cluster);
+    let shown = cluster.shows(hosts[1], key);
+    assert_eq!(shown, "1 mug", "a renewed cart was destroyed");
+    assert!(is_sweeping(&mut cluster));
+}
+
+#[test]
+fn a_renewal_holds_although_its_owners_go_in_turn_while_the_third_lags() {
+    for is_first_removed in [false, true] {
+        let (key, mut cluster) = (cart("k"), cluster_of(3));
+        let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+        mug_for(seconds(30), &mut cluster, a, &key);
+        cluster.run_for(seconds(1));
+        cluster.isolate(&[c]);
+        cluster.run_for(seconds(3));
+        renew(&mut cluster, a, &key, 86_400);
+        go_in_turn(cluster, &key, [a, b], is_first_removed);
+    }
+}
+
+#[test]
+fn a_degraded_renewal_holds_although_its_fallback_goes_and_then_its_owner() {
+    let key = cart("k");
+    let (cluster, [owner, fallback]) = renewed_in_a_cut(&key, true);
+    go_in_turn(cluster, &key, [fallback, owner], false);
+}
+
+#[test]
+fn refills_that_overlap_need_no_order_if_they_share_no_partition() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let owner = cluster.owners(&key)[0];
+    let [other, _] = neighbours(&cluster, owner);
+    mug_for(seconds(86_400), &mut cluster, owner, &key);
+    cluster.run_for(seconds(1));
+    cluster.hold(move |item| item.to == owner && item.carries_rows_of(&key));
+    for host in [owner, other] {
+        cluster.wipe(host);
+        cluster.start(host);
+        cluster.run_for(seconds(15));
+        assert_eq!(awaited(&cluster), [0]);
+    }
+    cluster.release();
+    heal(&mut cluster);
+    assert!(is_sweeping(&mut cluster));
+}
