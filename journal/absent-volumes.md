@@ -44,6 +44,8 @@ Until an upgrade is finished, 0.3.0 would ignore such records, and the lists wou
 - That it is enough not to count a member whose absence is open. A node on an empty disk had not seen the other disk go, took that member's word, and closed its own absence as the upgrade was finished. A member's word is now kept with the incarnation that gave it.
 - That a disk which is back may close its absence at once. One from before an old replacement has a list without the closing, and would take itself for the awaited disk. Now another member must first have the same list.
 
+An absence now also [waits for the refill](bugs/empty-volumes-in-turn.md).
+
 ## Cost
 
 Two nodes whose outages overlap, and that both come back on new disks, need the order. No store can tell that from two nodes that took a renewal in a cut. With W=1 every new disk needs it.

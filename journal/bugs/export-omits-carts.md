@@ -63,7 +63,7 @@ It is no snapshot. A line can be in both carts, or in neither if it moves twice,
 *2027-01-09. Both were found by a model's review of the earlier fixes.*
 
 A key that the second pass takes for a gain may have lost a line too. That now calls for the third pass, as a lower quantity did: `an_export_has_a_line_that_leaves_a_cart_which_gains_another`.
-More passes would not help a line that moves twice, since a pass can see no change at all while it does: `an_export_lacks_a_line_that_moves_twice_ahead_of_its_passes` shows that, and the manual says it.
+More passes would not help a line that moves twice, since a pass can see no change at all while it does: the manual said so, until [the third pass became unconditional](export-lacks-a-line-that-moves-twice.md).
 
 An export [waited for no member that was moving in](moves-stop-scans.md). But that member votes in the partitions that it has got, and a write at `w=1` is full on it alone.
 A round now also says whom a node has yet to sync from in such partitions, and an export waits for that. Where the newcomer has no vote it is a holder, so reads find its write. The cost is one more sync for each other owner.

@@ -39,7 +39,7 @@ pub enum Writes {
 }
 
 /// Whom a read must hear, to find the writes that a wait was for.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Hearing {
     #[default]

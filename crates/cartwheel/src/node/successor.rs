@@ -1,12 +1,16 @@
 //! A node that finds no cluster asks its seeds whether that has been [restored](succession) under a new name.
+//!
+//! A restore may be a drill that was not marked as one, at an address that the original once had. So the node stays if more of its
+//! seeds are silent than say so, since those may be the original's, beyond a cut.
 
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use cartwheel_runtime::{ClusterFile, Endpoint, Handle, succession};
 use rand::seq::IteratorRandom;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use super::latest_file::LatestClusterFile;
@@ -16,6 +20,8 @@ use super::rejection::connect;
 const HEAD_START: Duration = Duration::from_secs(5);
 const INTERVAL: Duration = Duration::from_secs(1);
 const SEEDS_ASKED: usize = 3;
+/// Once one of those has said so. A name may stand for every node.
+const SEEDS_POLLED: usize = 64;
 
 /// Stops the node and gives the new name, unless the node has become part of a cluster first.
 pub async fn stop_on_news(
@@ -27,30 +33,61 @@ pub async fn stop_on_news(
     let has_no_cluster = async || handle.with_node(|node, _| !node.is_founded()).await == Ok(true);
     sleep(HEAD_START).await;
     while !seeds.is_empty() && has_no_cluster().await {
-        let seeds = seeds.clone();
-        let choose = move || {
-            let addresses = seeds.iter().flat_map(|seed| seed.addresses(bound));
-            addresses.choose_multiple(&mut rand::rng(), SEEDS_ASKED)
+        let ask_some = async |count| {
+            let seeds = seeds.clone();
+            let choose = move || {
+                let addresses = seeds.iter().flat_map(|seed| seed.addresses(bound));
+                addresses.choose_multiple(&mut rand::rng(), count)
+            };
+            let chosen = spawn_blocking(choose).await.unwrap_or_default();
+            let questions = chosen
+                .into_iter()
+                .map(|seed| ask(seed, bound, latest.get()));
+            JoinSet::from_iter(questions).join_all().await
         };
-        for seed in spawn_blocking(choose).await.ok()? {
-            if let Ok(Some(name)) = timeout(2 * INTERVAL, ask(seed, bound, latest.get())).await
-                && has_no_cluster().await
-            {
-                tracing::warn!(%seed, name, "the cluster has been restored under a new name, and this node starts again to join it");
-                handle.stop();
-                return Some(name);
-            }
+        if let Some(name) = (ask_some(SEEDS_ASKED).await.into_iter()).find_map(|it| it.ok()?)
+            && is_borne_out(&name, &ask_some(SEEDS_POLLED).await)
+            && has_no_cluster().await
+        {
+            tracing::warn!(
+                name,
+                "the cluster has been restored under a new name, and this node starts again to join it"
+            );
+            handle.stop();
+            return Some(name);
         }
         sleep(INTERVAL).await;
     }
     None
 }
 
-async fn ask(seed: SocketAddr, bound: SocketAddr, cluster: ClusterFile) -> Option<String> {
+/// Where a connection is refused, no node of the original runs.
+fn is_borne_out(name: &str, answers: &[io::Result<Option<String>>]) -> bool {
+    let agrees = |it: &&io::Result<_>| matches!(it, Ok(Some(said)) if said == name);
+    let errors = answers.iter().filter_map(|it| it.as_ref().err());
+    let silent = errors.filter(|it| {
+        !matches!(
+            it.kind(),
+            ErrorKind::ConnectionRefused | ErrorKind::ConnectionReset
+        )
+    });
+    answers.iter().filter(agrees).count() >= silent.count().max(1)
+}
+
+async fn ask(
+    seed: SocketAddr,
+    bound: SocketAddr,
+    cluster: ClusterFile,
+) -> io::Result<Option<String>> {
     let (question, mut answer) = (succession::question(&cluster), Vec::new());
-    let mut stream = connect(seed, bound).await.ok()?;
-    stream.write_all(&question).await.ok()?;
-    let mut bounded = stream.take(succession::MAX_ANSWER_BYTES);
-    bounded.read_to_end(&mut answer).await.ok()?;
-    succession::name_in(&answer, &question, &cluster)
+    let exchange = async {
+        let mut stream = connect(seed, bound).await?;
+        stream.write_all(&question).await?;
+        // So that any node that runs closes the connection.
+        stream.shutdown().await?;
+        let mut bounded = stream.take(succession::MAX_ANSWER_BYTES);
+        bounded.read_to_end(&mut answer).await
+    };
+    timeout(2 * INTERVAL, exchange).await??;
+    Ok(succession::name_in(&answer, &question, &cluster))
 }

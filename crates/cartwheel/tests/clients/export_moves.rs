@@ -67,14 +67,34 @@ fn an_export_has_a_line_that_leaves_a_cart_which_gains_another() -> Result<()> {
     Ok(())
 }
 
-/// Only a backup's export shows one moment. The first pass has made its listing before there is a third cart, and the second
-/// looks for new keys last.
+/// The first pass has made its listing before there is a third cart, and the second looks for new keys last.
 #[test]
-fn an_export_lacks_a_line_that_moves_twice_ahead_of_its_passes() -> Result<()> {
+fn an_export_has_a_line_that_moves_twice() -> Result<()> {
     let exported = export_with(&[
         &["CART.MERGE {FIRST}later LAST ITEMS 1 mug"],
         &["CART.MERGE FIRST {FIRST}later"],
     ])?;
-    assert!(!exported.contains("mug"), "{exported}");
+    assert_eq!(exported.matches("mug").count(), 1, "{exported}");
     Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "the mug is in 0 carts"]
+    fn an_export_has_a_line_that_leaves_a_cart_which_gains_another_in_the_last_pass() {
+        let third = ["CART.MERGE FIRST LAST ITEMS 1 mug", "HINCRBY LAST pen 1"];
+        let exported = export_with(&[&["PING"], &["PING"], &third]).unwrap();
+        let carts = exported.matches("mug").count();
+        assert!(carts == 1, "the mug is in {carts} carts");
+    }
+
+    #[test]
+    #[should_panic = "the mug is in 2 carts"]
+    fn an_export_has_a_line_that_moves_in_only_one_cart() {
+        let exported = export_with(&[&["PING"], &["CART.MERGE FIRST LAST ITEMS 1 mug"]]).unwrap();
+        let carts = exported.matches("mug").count();
+        assert!(carts == 1, "the mug is in {carts} carts");
+    }
 }

@@ -603,7 +603,11 @@ fn a_transfer_fails_while_saved_writes_may_be_out_of_reach() -> Result<()> {
     }
     let export = Running::start(&cluster, &["export", "out", &west])?;
     let import = Running::start(&cluster, &["import", "in", &west])?;
-    for mut transfer in [export, import] {
+    let overview = cluster.client("west-1").get("/v1/admin/overview")?.json()?;
+    let progress = json!({"cluster": overview["cluster_in_full"], "space": "carts", "cursor": 0, "bytes": 0, "records": 0});
+    fs::write(cluster.dir().join("begun.progress"), progress.to_string())?;
+    let resumed = Running::start(&cluster, &["export", "begun", &west])?;
+    for mut transfer in [export, import, resumed] {
         assert_has(transfer.finish().unwrap_err(), "east-2 is unreachable");
     }
     let anyway = run(&cluster, &["export", "some", &west, "--allow-unsettled"])?;

@@ -226,3 +226,32 @@ fn a_drill_draws_no_new_node_away_from_the_original() -> Result<()> {
     assert_eq!(label, None);
     Ok(())
 }
+
+#[test]
+fn a_new_node_that_cannot_hear_most_of_its_seeds_joins_no_restore_at_another() -> Result<()> {
+    let mut cluster = Cluster::start(spec(1))?;
+    let backups = cluster.node("east-1").data_dir.join("backups");
+    let copy = cluster.dir().join("copy");
+    cluster.wait_for("a copy of east-1", |cluster| {
+        let name = rand::random::<u32>().to_string();
+        cartwheel(cluster, &format!("backup {name}")).text()?;
+        Ok(fs::rename(backups.join(name).join("east-1"), &copy)?)
+    })?;
+    let data_dir = destroy(&mut cluster)?;
+    restore(&copy, &data_dir).text()?;
+    cluster.restart("east-1")?;
+    let original = ["central-1", "west-1"];
+    original.iter().try_for_each(|it| cluster.pause(it))?;
+    let new = cluster.join("west")?;
+    joins(&mut cluster, &new)?;
+    original.iter().try_for_each(|it| cluster.resume(it))?;
+    cluster.wait_for("it to join a cluster", |cluster| {
+        ensure!(cluster.client(&new).status()?["founded"] == true);
+        Ok(())
+    })?;
+    assert_eq!(
+        cartwheel_storage::restored_as(&cluster.node(&new).data_dir),
+        None
+    );
+    Ok(())
+}

@@ -49,7 +49,7 @@ struct Checkpoint {
 #[derive(Serialize)]
 struct Exported {
     records: usize,
-    /// The keys that were made, written to, deleted or expired between the two passes.
+    /// The keys that were made, written to, deleted or expired between two passes.
     changed_since: usize,
     /// It was made with `--allow-unsettled`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -170,7 +170,7 @@ fn copy(
 ) -> Result<(File, usize)> {
     let mut at = match fs::read(progress) {
         Err(error) if error.kind() == ErrorKind::NotFound => Checkpoint {
-            hearing: cluster.wait_until_settled(Writes::Saved)?,
+            hearing: Hearing::Quorum,
             cluster: cluster.id.clone(),
             space: Some(Space::Carts),
             cursor: 0,
@@ -195,6 +195,8 @@ fn copy(
         "it was begun on another cluster; give that one's --addr, or delete {} to start again",
         progress.display()
     );
+    // Also when it resumes, since the later passes vouch for what has been saved meanwhile.
+    at.hearing = at.hearing.max(cluster.wait_until_settled(Writes::Saved)?);
     cluster.hearing = at.hearing;
     let mut file = create_private(partial)?;
     ensure!(
@@ -229,18 +231,17 @@ fn copy(
     Ok((file, at.records))
 }
 
-/// Makes the second pass, from the file of the first, and a third if that needs one.
+/// Makes the second pass, from the file of the first, and then the third.
 fn finish(cluster: &Cluster, partial: &Path, records: usize, revised: &Path) -> Result<Revision> {
-    let mut second = make_pass(cluster, partial, records, Taking::Changes, revised)?;
-    if second.may_lack_units {
-        let again = revised.with_added_extension("again");
-        let third = make_pass(cluster, revised, second.records, Taking::OnlyGains, &again);
-        second.records = third
-            .inspect_err(|_| _ = std::fs::remove_file(&again))?
-            .records;
-        std::fs::rename(again, revised)?;
-    }
-    Ok(second)
+    let second = make_pass(cluster, partial, records, Taking::Changes, revised)?;
+    let again = revised.with_added_extension("again");
+    let third = make_pass(cluster, revised, second.records, Taking::OnlyGains, &again)
+        .inspect_err(|_| _ = fs::remove_file(&again))?;
+    fs::rename(again, revised)?;
+    Ok(Revision {
+        records: third.records,
+        changed: second.changed.max(third.changed),
+    })
 }
 
 fn make_pass(

@@ -3,7 +3,8 @@
 //! A line that moves is in its new cart before it leaves the old. So if the first pass has missed it in both, the new cart has it
 //! before the second begins. That pass therefore takes the keys that are new or have gained something, and values that have changed, and drops nothing.
 //!
-//! What a key has lost beside a gain or a changed value may have moved behind the second pass. A third then takes only gains.
+//! What a key has lost beside a gain or a changed value may have moved behind the second pass. So may a line that the first has missed,
+//! and the second then sees no change at all. So a third always follows, and takes only gains.
 
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
@@ -23,8 +24,6 @@ pub struct Revision {
     pub records: usize,
     /// The keys that were made, written to, deleted or expired between the two passes.
     pub changed: usize,
-    /// It has taken a value that is no gain, or a key that has also lost something.
-    pub may_lack_units: bool,
 }
 
 /// What a pass takes.
@@ -69,10 +68,6 @@ pub fn revise(
             let is_same = new.is_some_and(|it| it.contents.matches(&old.contents));
             revision.changed += usize::from(!is_same);
             let taken = new.filter(|it| taking.prefers(&it.contents, &old.contents));
-            revision.may_lack_units |= taken.is_some_and(|it| {
-                !it.contents.has_gained_on(&old.contents)
-                    || old.contents.has_gained_on(&it.contents)
-            });
             write(taken.unwrap_or(old))?;
         }
         seen.extend(names.iter().map(hash));
