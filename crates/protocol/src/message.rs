@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::list::{KeysHeld, ListRequest, ListResponse, LiveKey};
 
 use crate::Time;
-use crate::expiry::Handover;
+use crate::expiry::DiskNews;
 use crate::identity::Envelope;
 use crate::leases::LeaseMessage;
 use crate::message_kinds::message_kinds;
@@ -273,8 +273,7 @@ pub(crate) struct Greeting {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct ForExpiry {
     pub clock: Timestamp,
-    /// `None` from a node that cannot read its disk.
-    pub handover: Option<Handover>,
+    pub disk: DiskNews,
 }
 
 /// To a replica, with no reply.
