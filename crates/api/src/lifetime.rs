@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cartwheel_causal::Row;
 use cartwheel_commands::Now;
-use cartwheel_protocol::{Found, Renewed, Saved, StillWanted, Write};
+use cartwheel_protocol::{Deadline, Found, Refusal, Renewed, Saved, Write};
 use cartwheel_runtime::clock;
 
-use crate::limits::Client;
+use crate::limits::ReplyMemory;
+use crate::presence::Confirmation;
 use crate::store::{Failure, Store};
 
 /// The time of the request that made this read.
@@ -28,17 +30,27 @@ pub fn check_renewal(found: &Found, elapsed: Duration) -> Result<(), Failure> {
 }
 
 /// Saves a write and a deadline for its cart as one. Also gives when the cart is to expire, in milliseconds since 1970.
+///
+/// A deadline can take what others have added, so the write is [confirmed](crate::presence::confirm), perhaps with the `first_byte` of its reply.
 pub async fn write_with_lifetime(
     store: &Store,
-    client: &Arc<Client>,
+    request: &(impl ReplyMemory + Sync),
     mut write: Write,
     lifetime: Duration,
+    first_byte: u8,
 ) -> Result<(Saved, Option<i64>), Failure> {
-    let asker = client.clone();
-    let is_present = move |cart: &_| asker.ensure_present(cart).is_ok();
+    let (client, confirmation) = (request.client(), Arc::<Confirmation>::default());
     write.expires_in = Some(lifetime);
-    write.is_still_wanted = Some(StillWanted(Arc::new(is_present)));
-    let saved = store.write(client, write).await?;
+    write.is_still_wanted =
+        Some(confirmation.for_the_node(client, move |cart| ends_within(cart, lifetime)));
+    let saved = loop {
+        match store.write(client, write.clone()).await {
+            Err(Failure::Refused(Refusal::Unwanted)) => {
+                Box::pin(confirmation.settle(request, &write.key, first_byte)).await?
+            }
+            outcome => break outcome?,
+        }
+    };
     if saved.renewed == Some(Renewed::Late) {
         return Err(Failure::RenewedLate);
     }
@@ -50,10 +62,20 @@ pub async fn write_with_lifetime(
     Ok((saved, expires_at))
 }
 
+/// Whether the cart is to expire within that time anyway, so that such a lifetime can only lengthen its life.
+fn ends_within(cart: &Row, lifetime: Duration) -> bool {
+    match Deadline::of(cart) {
+        Some(Deadline::At(end)) => {
+            Duration::from_millis(end.0.saturating_sub(clock::timestamp().0)) <= lifetime
+        }
+        _ => false,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use cartwheel_causal::{Allocation, Lane, Plan, Span};
-    use cartwheel_protocol::{Clocks, Deadline, Moment, RENEWAL_GRACE, Timestamp};
+    use cartwheel_protocol::{Clocks, Moment, RENEWAL_GRACE, Timestamp};
 
     use super::*;
 

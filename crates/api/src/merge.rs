@@ -15,6 +15,7 @@ use crate::check::{self, MAX_CHANGES, MAX_QUANTITY, Wrong};
 use crate::fields;
 use crate::limits::{MemoryPermit, ReplyMemory, SMALL_ROW_BYTES, read_within_budget};
 use crate::own_writes::OwnWrites;
+use crate::presence::{Risk, confirm};
 use crate::store::{self, Failure, Store};
 
 /// A checked request to move the guest's lines into the cart.
@@ -156,9 +157,8 @@ impl<Memory: ReplyMemory + Sync> errand::Door for Door<'_, '_, Memory> {
         matches!(failure, Failure::Refused(_))
     }
 
-    async fn confirm_client(&self, _: &Key, read: &Row) -> Result<(), Failure> {
-        self.memory.hear_client(b'*').await;
-        self.memory.client().ensure_present(read)
+    async fn confirm_client(&self, key: &Key, read: &Row) -> Result<(), Failure> {
+        confirm(self.memory, &[Risk::of_an_edit(key, read)], b'*').await
     }
 
     fn while_client_stays(&self) -> Option<StillWanted> {

@@ -24,6 +24,7 @@ use tower_service::Service;
 
 use super::body::{body_limit, read_body};
 use super::guard::{Caller, check_host};
+use super::hearing::Hearing;
 use super::{Problem, Reservation, fast_path, modifiers, problem};
 use crate::auth::{Access, Proof};
 use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, Pool, Rejection, WaitingOn};
@@ -40,6 +41,19 @@ const READ_BYTES: u64 = 16 << 10;
 const ADMIN_ROWS_BYTES: usize = 128 << 10;
 
 pub async fn serve_connection(
+    stream: &mut dyn Stream,
+    router: Router,
+    shared: &Shared,
+    client: &Arc<Client>,
+    stop: &Stop,
+) {
+    let hearing = Hearing::new(stream, client);
+    let mut stream = &hearing;
+    let serving = pin!(serve_requests(&mut stream, router, shared, client, stop));
+    hearing.attend(serving).await;
+}
+
+async fn serve_requests(
     stream: &mut dyn Stream,
     router: Router,
     shared: &Shared,

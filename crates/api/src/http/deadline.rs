@@ -25,6 +25,7 @@ use super::{Problem, Receipt, Reservation, problem_of};
 use crate::check::Wrong;
 use crate::lifetime::{check_renewal, now_of, write_with_lifetime};
 use crate::listener::Shared;
+use crate::presence::{Risk, confirm};
 use crate::store::{Failure, Store};
 
 /// When a cart is to expire. A time that has passed deletes it.
@@ -170,7 +171,7 @@ pub(super) async fn write_and_renew(
 ) -> Result<Receipt, Problem> {
     let together = async || {
         let (saved, expires_at) =
-            write_with_lifetime(store, reservation.client(), write.clone(), lifetime).await?;
+            write_with_lifetime(store, reservation.client(), write.clone(), lifetime, b'H').await?;
         Ok(Receipt {
             expires_at,
             ..Receipt::for_saved(store, &write.key, &saved)
@@ -216,7 +217,7 @@ async fn save_deadline(
         w,
         ..Write::of(key.clone(), Edit::Cart(vec![change]))
     };
-    reservation.client().ensure_present(row)?;
+    confirm(reservation.client(), &[Risk::of_an_edit(&key, row)], b'H').await?;
     let mut saved = store.write(reservation.client(), write).await?;
     saved.token = earlier.and_token(&saved.token);
     if deadline.is_some() {

@@ -11,6 +11,7 @@ mod details;
 mod extract;
 mod fast_path;
 mod guard;
+mod hearing;
 mod lines;
 mod listing;
 mod merge;

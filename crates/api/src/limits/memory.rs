@@ -13,6 +13,7 @@
 //! slow with memory that others wait for is cut off: see `idle`.
 
 use std::future::poll_fn;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
@@ -28,6 +29,9 @@ pub const ALLOWANCE_BYTES: usize = 32 << 10;
 
 /// For reading a cart of some 2,000 lines.
 const MIDDLING_BYTES: usize = 192 << 10;
+
+/// What is read ahead leaves its connection this much for the commands that it runs.
+const HEADROOM_BYTES: usize = 1 << 20;
 
 /// Spare memory is only for things of which so many would fit in the common pool.
 const SPARE_SHARES: usize = 16;
@@ -62,6 +66,8 @@ pub struct Budget {
     /// What one connection may draw from the common pool, and also how much of its replies may wait for it.
     /// It is generous, since some clients send a whole pipeline before they read any of its replies.
     connection_bytes: usize,
+    /// What all connections have [read ahead](ReadAhead).
+    read_ahead_bytes: AtomicUsize,
 }
 
 impl Budget {
@@ -72,6 +78,7 @@ impl Budget {
             pools,
             second_chance: Notify::new(),
             connection_bytes: (bytes / 8).max(12 << 20),
+            read_ahead_bytes: AtomicUsize::new(0),
         }
     }
 
@@ -256,12 +263,6 @@ impl MemoryPermit {
         bytes <= capacity / SPARE_SHARES && self.try_grow_within(bytes, capacity / 2)
     }
 
-    /// The same for something that may be as large as a connection's whole share.
-    pub fn try_grow_beside_pipelines(&mut self, bytes: usize) -> bool {
-        let capacity = self.accounts().capacity;
-        self.try_grow_within(bytes, capacity / 2)
-    }
-
     /// `ceiling` is for all that the credential holds of the pool.
     fn try_grow_within(&mut self, bytes: usize, ceiling: usize) -> bool {
         debug_assert_eq!(self.pool, Pool::Common);
@@ -317,6 +318,42 @@ impl MemoryPermit {
 }
 
 impl Drop for MemoryPermit {
+    fn drop(&mut self) {
+        self.resize(0);
+    }
+}
+
+/// The memory for what one connection has read ahead of its requests. It is never waited for.
+pub struct ReadAhead(MemoryPermit);
+
+impl ReadAhead {
+    pub fn new(client: &Arc<Client>) -> Self {
+        Self(MemoryPermit::empty(client))
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.bytes
+    }
+
+    /// Whether the common pool has some to spare, and leaves half to pipelines. Those fill it in an overload, just when connections
+    /// stall. So what `is_needed` may overdraw it, up to a quarter for all connections, and pipelines then get that much less.
+    pub fn has_room(&mut self, is_needed: bool) -> bool {
+        let (bytes, capacity) = (self.0.bytes, self.0.accounts().capacity);
+        let all = self.0.client.limits.budget.read_ahead_bytes.load(Relaxed);
+        let has_room = (is_needed && all < capacity / 4)
+            || self.0.try_grow_within(bytes + HEADROOM_BYTES, capacity / 2);
+        self.0.resize(bytes);
+        has_room
+    }
+
+    pub fn resize(&mut self, bytes: usize) {
+        let all = &self.0.client.limits.budget.read_ahead_bytes;
+        all.fetch_add(bytes.wrapping_sub(self.0.bytes), Relaxed);
+        self.0.resize(bytes);
+    }
+}
+
+impl Drop for ReadAhead {
     fn drop(&mut self) {
         self.resize(0);
     }

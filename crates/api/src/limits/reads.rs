@@ -86,9 +86,8 @@ pub trait ReplyMemory {
     /// Memory that no pool is waited for. `None` only once the request [is first](Self::wait_until_first).
     fn spare(&self, bytes: usize) -> impl Future<Output = Option<MemoryPermit>> + Send;
 
-    /// Call after a read, before asking whether [the client is there](crate::presence). After a stall, a Redis connection first needs its
-    /// client to acknowledge something, and may send the `first_byte` of this request's reply for that.
-    fn hear_client(&self, first_byte: u8) -> impl Future<Output = ()> + Send;
+    /// The place of its reply among those of its connection.
+    fn place(&self) -> u64;
 
     /// The caller must hold no other permit for a reply.
     fn reserve(&self, bytes: usize) -> impl Future<Output = MemoryPermit> + Send
@@ -124,7 +123,9 @@ impl ReplyMemory for Arc<Client> {
         MemoryPermit::try_spare(self, bytes)
     }
 
-    async fn hear_client(&self, _: u8) {}
+    fn place(&self) -> u64 {
+        0
+    }
 }
 
 /// Makes a read, for which the caller has set aside the memory for a small row. `known_bytes` is the size that

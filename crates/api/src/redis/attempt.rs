@@ -4,6 +4,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
+use cartwheel_causal::Change;
 use cartwheel_commands::{
     Answer, Basis, Command, Footing, Interpreter, Job, Kind, Outcome, Reply, ReplyTooLarge, Run,
 };
@@ -22,6 +23,7 @@ use super::spanning::MAX_PART_BYTES;
 use super::watch::Version;
 use crate::lifetime::check_renewal;
 use crate::limits::{MemoryPermit, Rejection, ReplyMemory, SMALL_ROW_BYTES, memory_to_read};
+use crate::presence::{Risk, confirm};
 use crate::store::{self, Failure};
 use crate::turns::{Need, Place};
 
@@ -124,7 +126,7 @@ impl<'a> Attempt<'a> {
     }
 
     /// Writes what was rehearsed against the key that is `at` this place among those held, at its turn. It makes no read, which might wait for their memory.
-    /// The caller must have seen the client since those keys were read, once for all of them.
+    /// The caller must have [confirmed](confirm) it since those keys were read, once for all of them.
     pub async fn perform(
         mut self,
         holds: &Holds<'_>,
@@ -160,10 +162,21 @@ impl<'a> Attempt<'a> {
         let outcome = self.rehearse(found, true).await?;
         // A guard has shown that the copy has nothing new to take.
         if self.guard.is_none() {
-            let client = self.execution.environment.client;
-            client.ensure_may_write(&found.decoded, &outcome.changes)?;
+            self.confirm(found, &outcome.changes, &outcome.answers)
+                .await?;
         }
         Ok(outcome)
+    }
+
+    async fn confirm(
+        self,
+        found: &Found,
+        changes: &[Change],
+        answers: &[Answer],
+    ) -> Result<(), Failure> {
+        let first_byte = self.first_byte.unwrap_or_else(|| answers[0].first_byte());
+        let risk = Risk::of(self.key, &found.decoded, changes);
+        confirm(&self.execution, &[risk], first_byte).await
     }
 
     /// Like [`Self::perform`], but out of turn, whatever has been written since. All of that stays.
@@ -508,11 +521,7 @@ impl<'a> Attempt<'a> {
                 return Err(Halt::TakeApart);
             }
             if !self.is_approved {
-                if client.must_hear_before(&found.decoded, &changes) {
-                    let first_byte = self.first_byte.unwrap_or_else(|| answers[0].first_byte());
-                    self.execution.hear_client(first_byte).await;
-                }
-                let may_write = client.ensure_may_write(&found.decoded, &changes);
+                let may_write = self.confirm(&found, &changes, &answers).await;
                 may_write.map_err(|failure| self.halt(failure))?;
             }
             let write = Write {

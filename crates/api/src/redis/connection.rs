@@ -19,7 +19,6 @@ use tokio::io::ReadBuf;
 use super::execution::Environment;
 use super::farewell::{Farewell, Stage};
 use super::frame::{Frame, NoFrame};
-use super::look_ahead::{LookAhead, Rest};
 use super::output::Output;
 use super::pauses::PauseWatch;
 use super::pipeline::{Envelope, MAX_START_BYTES, Pipeline};
@@ -28,6 +27,7 @@ use super::request_memory::RequestMemory;
 use super::session::Session;
 use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, Rejection, WaitingOn};
 use crate::listener::{Shared, Stop, Stream};
+use crate::presence::{LookAhead, Rest};
 
 const READ_BYTES: usize = 16 << 10;
 /// An idle connection keeps a buffer of up to this size.
@@ -74,6 +74,7 @@ pub async fn serve_connection(
     });
     _ = rounds.await;
     if environment.writes_several_keys() {
+        client.presence.end();
         client.timer.set(WaitingOn::Node);
         // Nobody will read the replies, and those commands may need their memory.
         let rest = { connection }.pipeline.into_rest_of(&environment.end());
@@ -114,6 +115,7 @@ impl Connection<'_> {
             .is_some_and(Farewell::is_out_of_time)
         {
             self.environment.give_no_more_turns();
+            self.look_ahead.cut_short();
         }
         self.request_memory.take_turn(cx);
         let had_bytes = self.input.len();
@@ -152,12 +154,13 @@ impl Connection<'_> {
         // After a short read this finds nothing, without a system call, and saves the round that would find that out.
         let reads_again = !is_waiting && self.input.is_empty() && self.wants_input();
         let is_waiting = is_waiting || (reads_again && self.read(cx)?.is_pending());
-        self.environment.review_waits_for_the_client();
         let has_gathered = self
             .pipeline
             .gather(cx, &mut self.output, !self.input.is_empty());
         let is_ending = self.session.is_over || self.has_ended;
-        self.output.keeps_last_byte = self.farewell.is_some() && !is_ending;
+        // While a command is under way, the client lacks its reply anyway.
+        self.output.keeps_last_byte =
+            self.farewell.is_some() && !is_ending && self.pipeline.depth() == 0;
         self.draw_an_acknowledgement()?;
         let sent = self.output.send(self.stream, cx)?;
         if self.pipeline.has_futures() {
@@ -171,7 +174,7 @@ impl Connection<'_> {
             () => Rest::InTouch,
         };
         self.look_ahead.end_round(rest, sent.any);
-        if self.environment.awaits_the_client() {
+        if self.environment.client.presence.is_awaited() {
             self.look_ahead.keep_waiting(cx);
         }
 
@@ -230,7 +233,7 @@ impl Connection<'_> {
             && self.output.is_empty()
             && self.pipeline.send_ahead(&mut self.output).is_err()
         {
-            self.look_ahead.give_up_waiting();
+            self.look_ahead.do_without_a_byte();
         }
         Ok(())
     }

@@ -44,10 +44,7 @@ impl Errand {
         reply: &mut Reply,
     ) -> Result<Option<MemoryPermit>, Failure> {
         let Environment {
-            store,
-            client,
-            own_writes,
-            ..
+            store, own_writes, ..
         } = execution.environment;
         match self {
             Self::Merge(merge) => {
@@ -74,7 +71,12 @@ impl Errand {
                 store.ensure_upgraded("EX")?;
                 let (write, shape) = *ask;
                 let key = write.key.clone();
-                let (mut saved, _) = write_with_lifetime(store, client, write, lifetime).await?;
+                let first_byte = match shape {
+                    Shape::Quantity { .. } => b':',
+                    _ => b'*',
+                };
+                let (mut saved, _) =
+                    write_with_lifetime(store, &execution, write, lifetime, first_byte).await?;
                 own_writes.remember(&key, &mut saved);
                 let mut outcome = Ok(node::Reply::Saved(saved.into()));
                 if let (Some(_), Ok(node::Reply::Saved(saved))) =

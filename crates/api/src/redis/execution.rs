@@ -1,6 +1,6 @@
 //! What a command that takes several steps may ask of its connection: its turn, memory, and the node's answers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -10,7 +10,6 @@ use std::task::Poll;
 use cartwheel_protocol::{self as node, Edit, Found, Read, Request};
 use cartwheel_ring::Key;
 use cartwheel_runtime::Stopped;
-use tokio::sync::Notify;
 
 use super::key_order::Turn;
 use super::pipeline::Finished;
@@ -31,9 +30,6 @@ pub struct Environment<'a> {
     /// The commands that are between two of their keys' writes.
     writing_several_keys: Mutex<BTreeSet<Sequence>>,
     how_many_write_several: AtomicUsize,
-    /// The commands that [wait to hear from the client](ReplyMemory::hear_client), each with the first byte of its reply.
-    unheard: Mutex<BTreeMap<Sequence, u8>>,
-    heard: Notify,
 }
 
 /// While this lives, a connection that ends [waits for its command](super::connection).
@@ -70,8 +66,6 @@ impl<'a> Environment<'a> {
             is_out_of_time: AtomicBool::new(false),
             writing_several_keys: Mutex::default(),
             how_many_write_several: AtomicUsize::new(0),
-            unheard: Mutex::default(),
-            heard: Notify::new(),
         }
     }
 
@@ -83,24 +77,6 @@ impl<'a> Environment<'a> {
     pub fn end(&self) -> BTreeSet<Sequence> {
         self.front.lock().unwrap().is_over = true;
         self.writing_several_keys.lock().unwrap().clone()
-    }
-
-    /// Whether any command waits to hear from the client.
-    pub fn awaits_the_client(&self) -> bool {
-        !self.unheard.lock().unwrap().is_empty()
-    }
-
-    /// How this command's reply is to begin, if it is such a one.
-    pub fn first_byte_of(&self, command: Sequence) -> Option<u8> {
-        self.unheard.lock().unwrap().get(&command).copied()
-    }
-
-    /// Lets those commands go on, if their wait is over.
-    pub fn review_waits_for_the_client(&self) {
-        if self.awaits_the_client() && !self.client.presence.is_unheard() {
-            self.unheard.lock().unwrap().clear();
-            self.heard.notify_waiters();
-        }
     }
 
     /// Call when a stopping node has time only for the commands whose turn has come.
@@ -256,17 +232,8 @@ impl ReplyMemory for Execution<'_> {
         self.environment.client
     }
 
-    async fn hear_client(&self, first_byte: u8) {
-        let Environment {
-            client,
-            unheard,
-            heard,
-            ..
-        } = self.environment;
-        while client.presence.is_unheard() {
-            unheard.lock().unwrap().insert(self.sequence, first_byte);
-            Box::pin(heard.notified()).await;
-        }
+    fn place(&self) -> u64 {
+        self.sequence
     }
 
     /// Those that find none try again in order, as earlier replies go. If each waited to be first, each would take a round trip of its own.

@@ -6,7 +6,7 @@
 //!
 //! The commands are parsed in `hashes`, `strings`, `lists`, `sets`, `sorted_sets`, `entries`, `keys`, `deadlines`, `scan`, `scripts`, `watch`, `rename`, `own`, `cluster` and `info`. Those that wait for
 //! one key are gathered by `key_order`, and run by `jobs`. [`cartwheel_commands`] has what they do. A command is dropped only if its client
-//! has closed the connection: see `presence`, `pauses` and `look_ahead`. When the node stops, see `farewell`.
+//! has closed the connection: see `presence` and `pauses`. When the node stops, see `farewell`.
 
 mod address;
 mod adds;
@@ -31,7 +31,6 @@ mod jobs;
 mod key_order;
 mod keys;
 mod lists;
-mod look_ahead;
 mod lookout;
 mod observing;
 mod output;

@@ -209,10 +209,11 @@ impl<'a> Pipeline<'a> {
     /// Fails if it has no byte left to send.
     pub fn send_ahead(&mut self, output: &mut Output) -> Result<(), NoByte> {
         let head = self.places.front().filter(|_| !self.is_mid_reply());
-        let Some(byte) = head.and_then(|it| self.environment.first_byte_of(it.sequence)) else {
+        let presence = &self.environment.client.presence;
+        let Some(byte) = head.and_then(|it| presence.first_byte_of(it.sequence)) else {
             return Ok(());
         };
-        if self.has_sent_ahead() || output.keeps_last_byte {
+        if self.has_sent_ahead() {
             return Err(NoByte);
         }
         self.sent_ahead = Some(byte);

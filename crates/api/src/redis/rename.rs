@@ -14,7 +14,7 @@ use super::jobs::reply_of_one;
 use super::spanning::{Spanning, has_lost_its_turn};
 use super::watch::Version;
 use crate::check::Checker;
-use crate::limits::ReplyMemory;
+use crate::presence::{Risk, confirm};
 use crate::store::Failure;
 
 /// The places of the keys among those held.
@@ -90,9 +90,10 @@ impl Rename {
             image: Image::of(&holds.found[OLD].decoded),
             only_if_absent: self.only_if_absent,
         }));
-        (execution.hear_client(if self.only_if_absent { b':' } else { b'+' })).await;
+        let first_byte = if self.only_if_absent { b':' } else { b'+' };
+        let risk = Risk::of_an_edit(&self.from, &holds.found[OLD].decoded);
+        confirm(&execution, &[risk], first_byte).await?;
         holds.renew().await?;
-        (execution.environment.client).ensure_present(&holds.found[OLD].decoded)?;
         let _writing = execution.write_several_keys();
         write_unless_changed(Attempt::of(execution, &self.to, &fill), holds, NEW).await?;
 

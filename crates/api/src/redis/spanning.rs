@@ -25,6 +25,7 @@ use super::watch::{Version, Watched};
 use crate::limits::{
     MemoryPermit, Pool, ReplyMemory, SMALL_ROW_BYTES, memory_to_read, with_room_to_grow,
 };
+use crate::presence::{Risk, confirm};
 use crate::store::Failure;
 
 /// The most keys that a transaction may name, and that a connection may watch.
@@ -300,7 +301,7 @@ async fn apply_unwatched(
     apply_all(parts, execution, holds).await
 }
 
-/// It ends by waiting to hear from the client, if any write must.
+/// It ends by confirming all their writes: if any would be dropped, none is made.
 async fn rehearse_all(
     parts: &mut [Part],
     execution: Execution<'_>,
@@ -316,13 +317,10 @@ async fn rehearse_all(
     }
     room.permit
         .resize(needed + parts.iter().map(|it| it.reply.len()).sum::<usize>());
-    let client = execution.client();
-    let may_take =
-        |it: &Part| client.must_hear_before(&holds.found[it.at].decoded, &it.outcome.changes);
-    if parts.iter().any(may_take) {
-        execution.hear_client(b'*').await;
-    }
-    Ok(())
+    let writing = parts.iter().filter(|it| it.has_changes());
+    let risks =
+        writing.map(|it| Risk::of(&it.key, &holds.found[it.at].decoded, &it.outcome.changes));
+    confirm(&execution, &Vec::from_iter(risks), b'*').await
 }
 
 async fn apply_all(
@@ -331,11 +329,6 @@ async fn apply_all(
     holds: &Holds<'_>,
 ) -> Result<(), Failure> {
     let mut parts = Vec::from_iter(parts.iter_mut().filter(|it| it.has_changes()));
-    let client = execution.environment.client;
-    // If any part would be dropped, none is written.
-    for part in &parts {
-        client.ensure_may_write(&holds.found[part.at].decoded, &part.outcome.changes)?;
-    }
     parts.sort_by_key(|it| it.round);
     let _writing = execution.write_several_keys();
     let mut has_begun = false;

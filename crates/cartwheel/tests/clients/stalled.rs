@@ -1,8 +1,9 @@
-//! After a stall with a full socket, a removal waits until its client has acknowledged a byte.
+//! After a stall with a full socket, a removal waits until its client has acknowledged a byte. An open connection has none refused.
 
-use std::io::Read;
+use std::io::{Read, Write};
+use std::net::Shutdown;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use cartwheel_harness::{Cluster, Spec};
@@ -10,8 +11,9 @@ use socket2::SockRef;
 
 use crate::abandoned::{deafen, fill};
 use crate::resp::Redis;
-use crate::{BINARY, NODE, redis, three_nodes};
+use crate::{BINARY, NODE, connect, one_node, redis, three_nodes};
 
+const CARTS: usize = 100;
 const PING: &[u8] = b"PING\r\n";
 /// A node that stops for this long knows that it was paused.
 const PAUSE: Duration = Duration::from_millis(700);
@@ -158,5 +160,169 @@ fn a_removal_is_made_for_a_client_that_has_yet_to_read_its_replies() -> Result<(
     })?;
     (0..ECHOES).try_for_each(|_| client.receive().map(drop))?;
     assert_eq!(client.receive()?.to_string(), ":1");
+    Ok(())
+}
+
+/// Sends these while the node is paused, and gives their replies.
+fn through_a_pause(
+    cluster: &mut Cluster,
+    client: &mut Redis,
+    all: &[String],
+) -> Result<Vec<String>> {
+    cluster.pause(NODE)?;
+    client.send((all.join("\r\n") + "\r\n").as_bytes())?;
+    sleep(PAUSE);
+    cluster.resume(NODE)?;
+    (all.iter().map(|_| Ok(client.receive()?.to_string()))).collect()
+}
+
+fn for_each_cart(command: &str) -> Vec<String> {
+    Vec::from_iter((0..CARTS).map(|it| command.replace("KEY", &format!("{{{it}}}"))))
+}
+
+/// go-redis sends a whole pipeline again if its first reply is `TRYAGAIN`.
+#[test]
+fn a_pause_refuses_no_write_with_a_lifetime_on_an_open_connection() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let mut client = redis(&cluster)?;
+    client.pipeline(&for_each_cart("CART.ADD KEY mug 1 W 3"))?;
+    // The first gives a deadline, the second lengthens it, and the last shortens it.
+    for (command, reply, seconds) in [
+        ("CART.ADD KEY pen 1 ID first EX 5000", ":1", 5000),
+        ("CART.ADD KEY pen 1 EX 9000", ":2", 9000),
+        ("CART.WRITE KEY EX 1000 ADD pen 1", "[", 1000),
+    ] {
+        for answer in through_a_pause(&mut cluster, &mut client, &for_each_cart(command))? {
+            assert!(answer.starts_with(reply), "{command}: {answer}");
+        }
+        for left in client.pipeline(&for_each_cart("TTL KEY"))? {
+            let left: u64 = left.to_string()[1..].parse()?;
+            assert!((seconds - 500..=seconds).contains(&left), "{left}");
+        }
+    }
+    Ok(())
+}
+
+/// Some are between two of their reads when the node stops.
+#[test]
+fn a_pause_refuses_no_merge_on_an_open_connection() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    cluster.slow_down(&[NODE], Duration::from_millis(20))?;
+    let mut client = redis(&cluster)?;
+    client.pipeline(&for_each_cart("CART.ADD KEYguest mug 1 W 3"))?;
+    for merge in for_each_cart("CART.MERGE KEY KEYguest ID login\r\n") {
+        client.send(merge.as_bytes())?;
+        sleep(Duration::from_millis(2));
+    }
+    for answer in through_a_pause(&mut cluster, &mut client, &for_each_cart("HLEN KEYother"))? {
+        assert!(answer.starts_with('['), "{answer}");
+    }
+    (0..CARTS).try_for_each(|_| client.receive().map(drop))?;
+    for mugs in client.pipeline(&for_each_cart("HGET KEY mug"))? {
+        assert_eq!(mugs.to_string(), "1");
+    }
+    Ok(())
+}
+
+/// Together they have sent more than the node has memory to read ahead.
+#[test]
+fn a_stall_with_no_memory_refuses_no_edit() -> Result<()> {
+    let mut cluster = one_node(&["--client-buffer-mib=32"])?;
+    let keys = Vec::from_iter((0..64).map(|it| format!("k{it}")));
+    let mut clients = Vec::new();
+    for key in &keys {
+        clients.push(redis(&cluster)?);
+        clients
+            .last_mut()
+            .unwrap()
+            .call(&format!("HSET {key} mug 1"))?;
+    }
+    cluster.pause(NODE)?;
+    let echo = format!("ECHO {}\r\n", "x".repeat(1000));
+    for (client, key) in clients.iter_mut().zip(&keys) {
+        client.send(format!("HDEL {key} mug\r\n").as_bytes())?;
+        fill(client.0.get_ref(), echo.as_bytes())?;
+    }
+    sleep(PAUSE);
+    cluster.resume(NODE)?;
+    for client in &mut clients {
+        assert_eq!(client.receive()?.to_string(), ":1");
+    }
+    Ok(())
+}
+
+/// A socket that is half closed acknowledges what it is sent, so only the end of its backlog shows the close.
+#[test]
+fn a_removal_spares_a_later_add_although_a_half_close_waits_behind_a_slow_backlog() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let mut shopper = Redis::connect(cluster.node("west-1").redis_addr)?;
+    shopper.call("CART.ADD k mug 1 W 3")?;
+    let mut client = redis(&cluster)?;
+    client.call("PING")?;
+    cluster.pause(NODE)?;
+    client.send(format!("DEL k\r\nECHO {}", "x".repeat(2000)).as_bytes())?;
+    sleep(PAUSE);
+    shopper.call("CART.ADD k mug 50")?;
+    cluster.resume(NODE)?;
+    // This thread is the slow link. If it is itself held up, the link has fallen silent, and nothing can be seen.
+    let mut longest_gap = Duration::ZERO;
+    for _ in 0..100 {
+        let began = Instant::now();
+        client.send(&[b'x'; 100])?;
+        sleep(Duration::from_millis(20));
+        longest_gap = longest_gap.max(began.elapsed());
+    }
+    client.0.get_ref().shutdown(Shutdown::Write)?;
+    _ = client.0.read_to_end(&mut Vec::new());
+    cluster.settle()?;
+    let mugs = shopper.say("HGET k mug")?;
+    assert!(
+        mugs == "51" || longest_gap > Duration::from_millis(300),
+        "{mugs}"
+    );
+    Ok(())
+}
+
+#[test]
+fn pipelined_http_writes_are_made_however_many_wait_behind_them() -> Result<()> {
+    const BODY: &str =
+        r#"{"changes": [{"op": "add", "item": "pen", "quantity": 1}], "expires_in": 5000}"#;
+    let cluster = three_nodes()?;
+    let mut shopper = redis(&cluster)?;
+    let post = |path: &str, body: &str| {
+        let (padding, length) = ("x".repeat(2000), body.len());
+        format!(
+            "{path} HTTP/1.1\r\nhost: localhost\r\nuser-agent: {padding}\r\nidempotency-key: first\r\ncontent-length: {length}\r\n\r\n{body}"
+        )
+    };
+    // The first is served without hyper.
+    for (number, request) in [
+        post("POST /v1/carts/KEY", BODY).replace(&"x".repeat(2000), &"x".repeat(500)),
+        post("POST /v1/carts/KEY/take", ""),
+        post("POST /v1/carts/KEYada/merge-from/KEY", ""),
+        post("PUT /v1/carts/KEY/deadline", r#"{"seconds": 5000}"#)
+            .replace("idempotency-key", "other"),
+    ]
+    .iter()
+    .enumerate()
+    {
+        let keys = Vec::from_iter((0..CARTS).map(|it| format!("k{number}-{it}")));
+        shopper.pipeline(&Vec::from_iter(
+            keys.iter().map(|it| format!("CART.ADD {it} mug 1 W 3")),
+        ))?;
+        let all = String::from_iter(keys.iter().map(|it| request.replace("KEY", it)))
+            + "GET /health/quorum HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n";
+        let (mut socket, mut answers) = (connect(cluster.node(NODE).http_addr)?, String::new());
+        let mut sender = socket.try_clone()?;
+        let sending = std::thread::spawn(move || sender.write_all(all.as_bytes()));
+        socket.read_to_string(&mut answers)?;
+        sending.join().unwrap()?;
+        let count = |it| answers.matches(it).count();
+        assert_eq!(
+            [count("HTTP/1.1 200 OK\r\n"), count("HTTP")],
+            [CARTS + 1; 2],
+            "{answers:.2000}"
+        );
+    }
     Ok(())
 }

@@ -1,18 +1,17 @@
 //! Finding a close that waits behind a full socket.
 //!
 //! TCP delivers a close after the data before it, so `presence` cannot see one while the node leaves that data unread. A
-//! reply would draw a reset from a closed socket, but a stalled connection sends none. So after a stall, a connection that
-//! has unread commands does nothing more until it has read ahead into memory, and one of these has happened:
+//! reply would draw a reset from a closed socket, but a stalled connection sends none. So after a stall, a Redis connection that
+//! has unread commands does nothing more until it has read ahead into memory, and has a [`Finding`]. Unless that is the close,
+//! writes that would take something away then wait for the client to [acknowledge a byte](suspicion).
 //!
-//! - The close has come.
-//! - More has come than the client's kernel can have held, so the client was still writing.
-//! - The flow has dried up, or keeps pausing at the end of a command. A backlog on a slow link pauses wherever a packet ends. This is
-//!   no proof, so writes that would take something away then wait for the client to [acknowledge a byte](suspicion).
-//! - There is no memory or time for more. Such writes then fail, until a reply has had time to draw a reset, and after that wait likewise.
+//! Reading ahead alone finds a half close. So a look at a flow that goes on, and may be a backlog, lasts for many seconds. After the first half of one it holds up only those writes.
 //!
 //! A connection that wakes to a socket which is already full cannot tell for how long it was. It looks in the same way, but
-//! briefly, and refuses nothing: nearly always, that is just a long pipeline. So does one that has stalled for a moment.
+//! briefly, and doubts nothing: nearly always, that is just a long pipeline. So does one that has stalled for a moment.
 //! A brief look may find a close, but never shows that there is none, so the stall is counted on through it.
+//!
+//! An HTTP connection counts no stalls. It looks whenever a write waits for that.
 
 mod framing;
 mod suspicion;
@@ -30,9 +29,9 @@ use tokio::time::{Sleep, sleep};
 
 use self::framing::Framing;
 use self::suspicion::Suspicion;
-use crate::limits::{Client, MemoryPermit};
+use super::Doubt;
+use crate::limits::{Client, ReadAhead};
 use crate::listener::Stream;
-use crate::presence::Doubt;
 
 /// A close may go unseen for this long.
 const STALL: Duration = Duration::from_millis(500);
@@ -49,12 +48,12 @@ const ROUND: Duration = Duration::from_millis(100);
 const BRIEF_ROUND: Duration = Duration::from_millis(5);
 /// What still flows after so many is held up by the network and not by this node, or comes from a client that is there.
 const MOST_ROUNDS: u32 = 5;
+/// In this time, a link of 4 Mbit/s brings all that a client's kernel can hold.
+const LONGEST_LOOK: Duration = Duration::from_secs(10);
 /// A flow that pauses between commands so many times in a row has no backlog.
 const CLEAN_LULLS: u32 = 4;
 /// In the middle of a command, the flow has dried up only after so many. A lost packet has been sent again by then.
 const SILENT_ROUNDS: u32 = 4;
-/// What is read ahead leaves the connection this much for the commands that it runs.
-const HEADROOM_BYTES: usize = 1 << 20;
 
 /// Watches one connection for stalls, and holds what was read ahead.
 pub struct LookAhead<'a> {
@@ -68,9 +67,11 @@ pub struct LookAhead<'a> {
     rest: Rest,
     due: Option<Cause>,
     look: Option<Look>,
+    /// The last look was for a stranger, who gets no memory.
+    looks_again: bool,
     suspicion: Option<Suspicion>,
     chunks: VecDeque<Bytes>,
-    permit: MemoryPermit,
+    memory: ReadAhead,
 }
 
 /// How a connection waits for its next round.
@@ -93,13 +94,19 @@ enum Cause {
 /// What a look has shown of a client.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Finding {
-    /// It has closed, or is surely there.
-    Certain,
-    SeemsThere,
+    Closed,
+    /// The flow has dried up. So does a backlog whose link has fallen silent.
+    Silent,
+    /// The flow keeps pausing at the end of a command. A backlog on a slow link pauses wherever a packet ends.
+    Chats,
+    /// More has come than the client's kernel can have held, so it was still writing, unless a proxy has held the rest.
+    Floods,
+    /// There is no memory or time for more.
     Nothing,
 }
 
 struct Look {
+    began: Instant,
     round: Pin<Box<Sleep>>,
     /// Those that have ended, and in which the node kept up.
     rounds: u32,
@@ -108,7 +115,7 @@ struct Look {
     was_behind: bool,
     /// How much more would show that the client is there.
     enough: usize,
-    /// Only a thorough look follows it.
+    /// Only a thorough look at Redis's commands follows it.
     framing: Option<Framing>,
     has_flowed_since_lull: bool,
     clean_lulls: u32,
@@ -116,6 +123,21 @@ struct Look {
 }
 
 impl Look {
+    fn new(round: Duration, unread_bytes: usize) -> Self {
+        Self {
+            began: Instant::now(),
+            round: Box::pin(sleep(round)),
+            rounds: 0,
+            brought_in_round: 0,
+            was_behind: false,
+            enough: unread_bytes + CLIENTS_KERNEL_BYTES,
+            framing: None,
+            has_flowed_since_lull: false,
+            clean_lulls: 0,
+            silent_rounds: 0,
+        }
+    }
+
     fn follow(&mut self, bytes: &[u8]) {
         if let Some(framing) = &mut self.framing {
             framing.follow(bytes);
@@ -139,7 +161,6 @@ impl Look {
 
 impl<'a> LookAhead<'a> {
     pub fn new(client: &'a Arc<Client>) -> Self {
-        client.presence.set_doubt(Doubt::None);
         let now = Instant::now();
         Self {
             client,
@@ -149,9 +170,10 @@ impl<'a> LookAhead<'a> {
             rest: Rest::InTouch,
             due: None,
             look: None,
+            looks_again: false,
             suspicion: None,
             chunks: VecDeque::new(),
-            permit: MemoryPermit::empty(client),
+            memory: ReadAhead::new(client),
         }
     }
 
@@ -167,12 +189,17 @@ impl<'a> LookAhead<'a> {
             || now - self.last_brief_look.unwrap_or(self.last_in_touch) >= BRIEF_STALL;
         if self.due.is_none()
             && may_have_waited
-            && self.permit.bytes() < 2 * CLIENTS_KERNEL_BYTES
+            && self.memory.bytes() < 2 * CLIENTS_KERNEL_BYTES
             && presence.has_backlog(BURST_BYTES)
         {
             self.due = Some(Cause::Burst);
         }
-        if was_paused || (self.due != Some(Cause::Stall) && now - self.last_in_touch >= STALL) {
+        let looks_again = self.looks_again && !self.client.is_stranger();
+        self.looks_again &= !looks_again;
+        if was_paused
+            || looks_again
+            || (self.due != Some(Cause::Stall) && now - self.last_in_touch >= STALL)
+        {
             // A brief look may have emptied the socket, and ended before the rest came.
             if self.due.is_some()
                 || self.last_brief_look.is_some()
@@ -183,20 +210,67 @@ impl<'a> LookAhead<'a> {
                 self.note_touch();
             }
         }
-        if let Some(suspicion) = &mut self.suspicion {
-            if suspicion.review(now, presence) {
-                self.suspicion = None;
+        // What a stranger was sent says nothing of a half close.
+        if looks_again && self.due.is_some() {
+            self.suspicion = None;
+        }
+        self.review();
+        self.tell_doubt();
+    }
+
+    /// For a connection that counts no stalls. Call while a write waits, and once this is ready send any byte that is needed.
+    pub fn poll_hear(
+        &mut self,
+        cx: &mut Context,
+        stream: &mut dyn Stream,
+        now: Instant,
+    ) -> Poll<io::Result<()>> {
+        self.now = now;
+        if self.suspicion.is_none() {
+            let unread_bytes = self.client.presence.unread_bytes();
+            (self.look).get_or_insert_with(|| Look::new(ROUND, unread_bytes));
+            let finding = ready!(self.read_ahead(cx, stream, &[], Cause::Stall))?;
+            (self.look, self.suspicion) = (None, Some(Suspicion::after(finding)));
+        }
+        self.review();
+        Poll::Ready(Ok(()))
+    }
+
+    /// Call when such a connection answers. What it has heard says nothing of its next request.
+    pub fn end_request(&mut self) {
+        (self.look, self.suspicion) = (None, None);
+        self.client.presence.forget_what_was_vouched_for();
+    }
+
+    /// Lets the writes that wait go on, if their client has been heard. A stall that has only just been noticed began after their reads.
+    fn review(&mut self) {
+        let presence = &self.client.presence;
+        let Some(suspicion) = &mut self.suspicion else {
+            if self.due != Some(Cause::Stall) {
+                presence.let_writes_go_on();
             }
-            self.tell_doubt();
+            return;
+        };
+        if self.look.is_some() && self.due == Some(Cause::Stall) {
+            return;
+        }
+        if suspicion.is_over(self.now, presence) {
+            self.suspicion = None;
+            presence.let_writes_go_on();
+        } else if suspicion.has_lost_patience(self.now) {
+            presence.refuse_writes();
         }
     }
 
     fn tell_doubt(&self) {
-        let doubt = self
-            .suspicion
-            .as_ref()
-            .map_or(Doubt::None, Suspicion::doubt);
-        self.client.presence.set_doubt(doubt);
+        self.client.presence.set_doubt(match self.rest {
+            _ if self.suspicion.is_some() || self.due == Some(Cause::Stall) => Doubt::Unheard,
+            Rest::InTouch => Doubt::None,
+            _ => Doubt::From {
+                stall: self.last_in_touch + STALL,
+                least_unread_bytes: self.last_brief_look.map_or(LEAST_BACKLOG_BYTES, |_| 0),
+            },
+        });
     }
 
     /// Whether writes that wait to hear from the client do so in vain, until it is sent something.
@@ -204,18 +278,24 @@ impl<'a> LookAhead<'a> {
         self.suspicion.as_ref().is_some_and(Suspicion::needs_a_byte)
     }
 
-    /// Call if there is nothing to send. They then fail.
-    pub fn give_up_waiting(&mut self) {
-        self.suspicion.iter_mut().for_each(Suspicion::refuse);
-        self.tell_doubt();
+    /// Call if there is nothing left to send. They then fail, unless the client is still sending.
+    pub fn do_without_a_byte(&mut self) {
+        match self.suspicion.as_ref().map(|it| it.finding) {
+            Some(Finding::Chats | Finding::Floods) => self.client.presence.let_writes_go_on(),
+            _ => self.give_up(),
+        }
+    }
+
+    /// The writes that wait fail.
+    pub fn give_up(&mut self) {
+        self.client.presence.refuse_writes();
     }
 
     /// Call at the end of each round that leaves such a write waiting.
     pub fn keep_waiting(&mut self, cx: &mut Context) {
         match &mut self.suspicion {
-            Some(suspicion) if suspicion.doubt() == Doubt::Unheard => {
-                suspicion.wake_for_next_review(cx)
-            }
+            _ if self.look.is_some() => {}
+            Some(suspicion) if self.due != Some(Cause::Stall) => suspicion.wake_for_next_review(cx),
             _ => cx.waker().wake_by_ref(),
         }
     }
@@ -225,16 +305,25 @@ impl<'a> LookAhead<'a> {
         self.rest = rest;
         if has_replied {
             self.note_touch();
-            self.suspicion.iter_mut().for_each(Suspicion::note_reply);
+            self.note_reply();
         }
+        if rest == Rest::InTouch {
+            self.client.presence.forget_what_was_vouched_for();
+        }
+        self.tell_doubt();
+    }
+
+    pub fn note_reply(&mut self) {
+        self.suspicion.iter_mut().for_each(Suspicion::note_reply);
     }
 
     fn note_touch(&mut self) {
         (self.last_in_touch, self.last_brief_look) = (self.now, None);
     }
 
+    /// Whether the connection's commands must wait for a look.
     pub fn is_due(&self) -> bool {
-        self.due.is_some()
+        self.due.is_some() && (self.look.as_ref()).is_none_or(|it| it.rounds < MOST_ROUNDS)
     }
 
     /// Ready if the connection's commands may go on. `input` is what it has read and not yet parsed.
@@ -245,21 +334,34 @@ impl<'a> LookAhead<'a> {
         input: &[u8],
     ) -> Poll<io::Result<()>> {
         if let Some(cause) = self.due {
-            let finding = ready!(self.read_ahead(cx, stream, input, cause))?;
-            match cause {
-                Cause::Burst => self.last_brief_look = Some(self.now),
-                Cause::Stall => self.note_touch(),
+            match self.read_ahead(cx, stream, input, cause)? {
+                Poll::Ready(finding) => self.end_look(cause, finding),
+                Poll::Pending if self.is_due() => return Poll::Pending,
+                Poll::Pending => {}
             }
-            if cause == Cause::Stall && finding != Finding::Certain {
-                let suspicion = self.suspicion.get_or_insert_default();
-                if finding == Finding::Nothing {
-                    suspicion.refuse();
-                }
-                self.tell_doubt();
-            }
-            (self.due, self.look) = (None, None);
         }
         Poll::Ready(Ok(()))
+    }
+
+    /// Call when a stopping node has no time for a look.
+    pub fn cut_short(&mut self) {
+        if let Some(cause) = self.due.filter(|_| !self.is_due()) {
+            self.end_look(cause, Finding::Nothing);
+        }
+    }
+
+    fn end_look(&mut self, cause: Cause, finding: Finding) {
+        (self.due, self.look) = (None, None);
+        if cause == Cause::Burst {
+            self.last_brief_look = Some(self.now);
+        } else {
+            self.note_touch();
+            self.looks_again = self.client.is_stranger();
+            let suspicion = self.suspicion.get_or_insert(Suspicion::after(finding));
+            suspicion.finding = finding;
+            self.review();
+        }
+        self.tell_doubt();
     }
 
     fn read_ahead(
@@ -275,32 +377,26 @@ impl<'a> LookAhead<'a> {
         };
         let presence = &self.client.presence;
         let look = self.look.get_or_insert_with(|| {
-            let mut look = Look {
-                round: Box::pin(sleep(round)),
-                rounds: 0,
-                brought_in_round: 0,
-                was_behind: false,
-                enough: presence.unread_bytes() + CLIENTS_KERNEL_BYTES,
-                framing: (cause == Cause::Stall).then(Framing::default),
-                has_flowed_since_lull: false,
-                clean_lulls: 0,
-                silent_rounds: 0,
-            };
+            let mut look = Look::new(round, presence.unread_bytes());
+            look.framing = (cause == Cause::Stall).then(Framing::default);
             look.follow(input);
             self.chunks.iter().for_each(|it| look.follow(it));
             look
         });
         look.was_behind |= cause == Cause::Stall && presence.unread_bytes() >= BURST_BYTES;
         let mut chunk = vec![0; CHUNK_BYTES];
-        while look.enough > 0 && !presence.has_hung_up() {
-            let held = self.permit.bytes();
-            let has_room = !self.client.is_stranger()
-                && self.permit.try_grow_beside_pipelines(held + HEADROOM_BYTES);
+        while !presence.has_hung_up() {
+            if look.enough == 0 {
+                return Poll::Ready(Ok(Finding::Floods));
+            }
+            let held = self.memory.bytes();
+            let is_needed = cause == Cause::Stall && held < 2 * CLIENTS_KERNEL_BYTES;
+            let has_room = !self.client.is_stranger() && self.memory.has_room(is_needed);
             if has_room {
                 let mut chunk = ReadBuf::new(&mut chunk);
                 let read = Pin::new(&mut *stream).poll_read(cx, &mut chunk);
                 let chunk = chunk.filled();
-                self.permit.resize(held + chunk.len());
+                self.memory.resize(held + chunk.len());
                 if read?.is_ready() {
                     if chunk.is_empty() {
                         break;
@@ -325,21 +421,21 @@ impl<'a> LookAhead<'a> {
             look.rounds += u32::from(!look.was_behind);
             let is_silent = look.brought_in_round == 0;
             look.silent_rounds = (look.silent_rounds + 1) * u32::from(is_silent);
-            let has_no_backlog = look.clean_lulls == CLEAN_LULLS
-                || (is_clean && is_silent)
-                || look.silent_rounds == SILENT_ROUNDS;
-            let may_end =
-                look.brought_in_round < CHUNK_BYTES && (has_no_backlog || cause == Cause::Burst);
-            if may_end || (look.rounds >= MOST_ROUNDS && !is_silent) {
-                return Poll::Ready(Ok(match has_no_backlog {
-                    true => Finding::SeemsThere,
-                    false => Finding::Nothing,
-                }));
+            let finding = match (is_clean && is_silent) || look.silent_rounds >= SILENT_ROUNDS {
+                _ if look.clean_lulls == CLEAN_LULLS => Finding::Chats,
+                true => Finding::Silent,
+                false => Finding::Nothing,
+            };
+            let is_enough = finding != Finding::Nothing || cause == Cause::Burst;
+            if (is_enough && (look.brought_in_round < CHUNK_BYTES || look.rounds >= MOST_ROUNDS))
+                || (look.rounds >= MOST_ROUNDS && look.began.elapsed() >= LONGEST_LOOK)
+            {
+                return Poll::Ready(Ok(finding));
             }
             (look.brought_in_round, look.was_behind) = (0, false);
             look.round.set(sleep(round));
         }
-        Poll::Ready(Ok(Finding::Certain))
+        Poll::Ready(Ok(Finding::Closed))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -364,7 +460,7 @@ impl<'a> LookAhead<'a> {
         let length = first.len().min(into.remaining());
         into.put_slice(&first[..length]);
         first.advance(length);
-        self.permit.resize(self.permit.bytes() - length);
+        self.memory.resize(self.memory.bytes() - length);
         if self.chunks.pop_front_if(|first| first.is_empty()).is_some() && self.is_empty() {
             self.chunks = VecDeque::new();
         }

@@ -1,6 +1,6 @@
 //! Following where commands end, in bytes that are not yet to be parsed.
 
-/// It checks nothing: [`Frame`](crate::redis::frame::Frame) ends a connection whose input is malformed.
+/// It checks nothing: [`Frame`](crate::redis::Frame) ends a connection whose input is malformed.
 #[derive(Default)]
 pub struct Framing {
     /// The words that the present command has yet to begin, and the bytes that the present word has yet to bring.

@@ -178,25 +178,29 @@ async fn a_backlog_on_a_link_that_falls_silent_may_hide_a_close() {
     assert!(!presence.is_certain(), "removals may go on");
 
     connection.wake_at(STALL);
-    assert!(presence.is_unheard() && connection.look_ahead.needs_a_byte());
+    assert!(!presence.is_certain() && connection.look_ahead.needs_a_byte());
     connection.reply();
-    assert!(presence.is_unheard() && !connection.look_ahead.needs_a_byte());
+    assert!(!presence.is_certain() && !connection.look_ahead.needs_a_byte());
     connection.acknowledge();
     assert!(presence.is_certain());
 }
 
+/// A proxy acknowledges for a client that has gone, and only then learns of that.
 #[tokio::test]
-async fn a_refusal_ends_only_with_an_acknowledgement() {
+async fn a_look_with_no_memory_ends_only_with_an_acknowledgement_and_time_for_a_reset() {
     let slot = accept(&limits(), true);
     let presence = &slot.client.presence;
     let mut connection = Connection::new(&slot.client, Rest::NotReading);
     connection.fill();
     assert!(connection.wake_at(STALL));
     connection.look().await;
-    assert!(!presence.is_certain() && !presence.is_unheard());
-    connection.began = Instant::now() + ROUND;
+    assert!(!presence.is_certain() && connection.look_ahead.needs_a_byte());
+    connection.began = Instant::now() - STALL;
     connection.reply();
-    assert!(presence.is_unheard());
     connection.acknowledge();
+    assert!(!presence.is_certain());
+    connection.began = Instant::now() - STALL + 2 * ROUND;
+    connection.look_ahead.rest = Rest::InTouch;
+    connection.wake_at(STALL);
     assert!(presence.is_certain());
 }
