@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use cartwheel_causal::{Dot, PageCursor, Row};
 use cartwheel_ring::{Key, NodeId, Owners, Partition, Space};
 use smallvec::SmallVec;
@@ -73,6 +74,22 @@ struct Glimpse {
 }
 
 impl Glimpse {
+    /// `None` if that takes more than a merge: receipts that only one has must be compared first.
+    fn merged_with(&self, others: &[Row]) -> Option<(Bytes, Arc<Row>)> {
+        let mut row = self.row.clone();
+        for other in others {
+            let (mine, theirs) = (row.receipts(), other.receipts());
+            (mine.includes(theirs) || theirs.includes(mine)).then_some(())?;
+            if !row.has_merged(other) {
+                unshared::merge_in(Arc::make_mut(&mut row), other)?;
+            }
+        }
+        Some(match Arc::ptr_eq(&row, &self.row) {
+            true => (self.page.row.clone(), row),
+            false => (row.encode().into(), row),
+        })
+    }
+
     /// Merges a later copy into this node's, unless that takes receipts or the device. Says whether it has.
     fn mend(&self, turn: &mut Turn, name: &Key, (page, row): (&Page, &Row)) -> bool {
         let parcel = Parcel::bare(name.clone(), page.row.clone());
@@ -439,7 +456,15 @@ impl Ballot {
                 }
                 // A voter lets go of no row, so this one only grows.
                 if only_shows && votes && others.iter().all(|it| now.has_merged(it)) {
-                    (encoded, now, Some(false))
+                    // What it has gained since may be an edit whose cause was saved after the others had answered.
+                    let (encoded, row) = match pages.iter().any(|it| it.row == encoded) {
+                        true => (encoded, now),
+                        false => own.merged_with(&others)?,
+                    };
+                    if !is_own_shown && expiry::is_involved(&row) {
+                        others.push(Row::clone(&own.row));
+                    }
+                    (encoded, row, Some(false))
                 } else {
                     // A context must not have what one disk alone has shown.
                     (!is_own_shown && rest.iter().all(|it| it.row == first.row)).then_some(())?;

@@ -39,7 +39,7 @@ pub(super) fn merge(
 }
 
 /// An edit that this would strand must be set aside first.
-fn merge_in(row: &mut Row, other: &Row) -> Option<()> {
+pub(super) fn merge_in(row: &mut Row, other: &Row) -> Option<()> {
     let strands = |one: &Row, other: &Row| !one.stranded_by(other).is_empty();
     (!(row.may_strand(other) && (strands(row, other) || strands(other, row))))
         .then(|| row.merge_in(other))

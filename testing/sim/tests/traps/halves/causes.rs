@@ -1,8 +1,8 @@
 //! A read that finds an edit, and lacks a request that the edit built on.
 
 use cartwheel_checker::{Change, Read, Request, Write};
-use cartwheel_protocol::Level;
-use cartwheel_sim::{Cluster, Host, cart, millis, remove, seconds, set};
+use cartwheel_protocol::{Level, Reply};
+use cartwheel_sim::{Cluster, Host, add, cart, millis, remove, seconds, set};
 
 use crate::known_issues::{A, C, cluster_of, on_every_owner, read_strictly};
 use crate::missed_deadlines::nine_at;
@@ -180,5 +180,37 @@ fn an_edit_leaves_nothing_in_a_copy_that_has_its_causes() {
     cluster.save(a, &key, set(seen, "pen", 7));
     assert_eq!(read_strictly(&mut cluster, a, &key, 2), "1 mug, 7 pen");
     assert_eq!(cluster.stored(a, &key).burial_bytes(), 0);
+    cluster.finish();
+}
+
+/// The voters answer before the swap is made, with an add that the entry lacks. By the time that it hears them, it has that add and the edit.
+#[test]
+fn a_read_that_only_shows_has_no_edit_that_its_entry_got_after_the_votes() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(A, &key, on_every_owner("mug"));
+    cluster.hold(|item| item.to == C && (item.may_bring_write() || item.answers_read()));
+    cluster.save(A, &key, add("hat", 1));
+    let add_on_its_way = cluster.take_held();
+    let read = cartwheel_protocol::Read {
+        only_shows: true,
+        ..cartwheel_protocol::Read::of(key.clone())
+    };
+    cluster.begin_unrecorded(C, cartwheel_protocol::Request::Read(read.into()));
+    cluster.run_for(millis(100));
+    let votes = cluster.take_held();
+    (add_on_its_way.into_iter()).for_each(|it| cluster.deliver(it));
+
+    let mut swap = remove(cluster.read(A, &key), "mug");
+    swap.changes.push(Change::Add("pen".into(), 1));
+    let updated = cluster.save(A, &key, swap);
+    cluster.save(C, &key, set(updated, "pen", 7));
+    votes.into_iter().for_each(|it| cluster.deliver(it));
+    cluster.run_for(millis(100));
+    let Some((_, Reply::Found(found))) = cluster.take_unrecorded() else {
+        panic!("the read was not answered");
+    };
+    let shown = [b"hat", b"mug", b"pen"].map(|it| found.decoded.quantity(it));
+    assert_eq!(shown, [1, 1, 0]);
+    cluster.release();
     cluster.finish();
 }
