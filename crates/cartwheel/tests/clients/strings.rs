@@ -118,3 +118,18 @@ fn replies_far_larger_than_a_row_stay_within_the_budget() -> Result<()> {
     assert!(crate::peak_memory_mib(cluster.node(NODE).pid().unwrap())? < 500);
     Ok(())
 }
+
+#[test]
+fn an_edit_of_a_string_leaves_the_hash_that_its_key_has_too() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    redis.pipeline(&["SET k 1", "INCRBY k 4", "EXPIRE k 5000"])?;
+    cluster.client(NODE).add("k", "mug", 2)?.json()?;
+    for (edit, string) in [("APPEND k 2", "52"), ("SETRANGE k 0 3", "32")] {
+        assert_eq!(redis.say(edit)?, ":2");
+        assert_eq!(redis.say("GET k")?, string);
+        assert_eq!(redis.say("HGETALL k")?, "[mug 2]");
+        assert_ne!(redis.say("TTL k")?, ":-1");
+    }
+    Ok(())
+}

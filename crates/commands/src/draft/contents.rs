@@ -90,11 +90,15 @@ impl Draft<'_> {
                 *value = Bytes::new();
             }
         }
-        self.set_quietly(
-            fields::stored_string(string),
-            self.exists(),
-            NewDeadline::Unchanged,
-        );
+        let stored = fields::stored_string(string);
+        // Unlike `SET`, it leaves the other types that concurrent writes have given the key.
+        if (KeyType::ALL.into_iter()).any(|it| it != KeyType::String && self.holds(it)) {
+            self.needs_the_key = true;
+            self.remove_increments(fields::STRING);
+            self.assign(&fields::STRING.into(), &stored);
+        } else {
+            self.set_quietly(stored, self.exists(), NewDeadline::Unchanged);
+        }
     }
 
     /// `SET` with `XX` or `NX`, and no reply.
