@@ -606,6 +606,20 @@ class Episode:
             await self.think()
         connection.release()
 
+    async def backlog(self):
+        """Over 64 KiB of commands wait behind the first, on a connection that stays open. A pause or a stall is then a reason for doubt."""
+        guest = f"{{{self.key}}}guest"
+        edits = [["HSET", self.key, "a", 1], ["HDEL", self.key, "a"], ["CART.ADD", self.key, "b", 1, "EX", self.rng.randrange(3600, 7200)], ["EXPIRE", self.key, 5000],
+                 ["CART.MERGE", self.key, guest], ["RENAME", guest, f"{guest}2"], ["MULTI", ["HDEL", self.key, "b"], ["HINCRBY", guest, "b", 1]]]
+        connection = await connect(self.pick, 6379)
+        ops = await connection.pipeline([["HINCRBY", key, "a", 1] for key in (self.key, guest)])
+        for _ in range(8):
+            if connection.is_open:
+                ops += (await connection.pipeline(self.rng.sample(edits, 4) + [["EXISTS", "x" * 250]] * 256))[:4]
+        [self.note(op) for op in ops]
+        self.keys = [self.key, guest, f"{guest}2"]
+        connection.release()
+
     # Listings.
 
     async def born(self):
@@ -634,7 +648,7 @@ class Episode:
 
 
 # The shares of the episodes under way.
-CROWD = {"marks": 24, "click": 4, "checkout": 2, "login": 12, "later": 10, "crossing": 3, "terms": 2, "rename": 2, "expiry": 50, "shop": 14, "devices": 12, "pair": 1, "turns": 5, "own": 8, "born": 3, "scan": 1}
+CROWD = {"marks": 24, "click": 4, "checkout": 2, "login": 12, "later": 10, "crossing": 3, "terms": 2, "rename": 2, "expiry": 50, "shop": 14, "devices": 12, "pair": 1, "turns": 5, "own": 8, "backlog": 1, "born": 3, "scan": 1}
 
 
 def crowd(kinds, size):
