@@ -18,6 +18,7 @@ mod merge;
 mod options;
 mod own_writes;
 mod presence;
+mod read_check;
 mod redis;
 mod rendered;
 mod store;

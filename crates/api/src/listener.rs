@@ -8,14 +8,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use cartwheel_protocol::Ports;
 use cartwheel_runtime::{Handle, PauseEpoch, Stopped};
-use futures_util::future::try_join_all;
+use futures_util::future::{join, try_join_all};
 use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::yield_now;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::auth::Credentials;
@@ -35,6 +35,8 @@ const ACCEPTS_IN_A_TURN: u64 = 64;
 const LAST_CALL: Duration = Duration::from_millis(300);
 /// And for this long while there is a proxy. Envoy fetches the map every five seconds, and nothing else moves it.
 const LAST_CALL_FOR_PROXIES: Duration = Duration::from_millis(6500);
+/// Every port stays open for this long if a load balancer checks this node, which needs two checks of 0.3 s to be sure to hear of the stop.
+const LAST_CALL_FOR_BALANCERS: Duration = Duration::from_millis(700);
 /// How long requests under way get to finish when the node stops.
 const DRAIN: Duration = Duration::from_secs(5);
 /// How long a closing connection's input is thrown away. Closing a socket with unread input resets it,
@@ -83,11 +85,24 @@ pub struct Shared {
     pub options: Options,
     pub started: Instant,
     pub proxies: redis::Proxies,
+    pub checks: http::Checks,
+    /// Each Redis listener has a receiver, until its connections have ended.
+    redis_listeners: watch::Sender<()>,
     /// Present if the listeners speak TLS.
     tls_thread: Option<TlsThread>,
 }
 
 impl Shared {
+    /// For how long a stopping node goes on taking connections, so that those who choose nodes for clients hear of it first.
+    fn last_call(&self, protocol: Protocol) -> Duration {
+        match protocol {
+            Protocol::Redis if self.proxies.count() > 0 => LAST_CALL_FOR_PROXIES,
+            _ if self.checks.has_a_balancer() => LAST_CALL_FOR_BALANCERS,
+            Protocol::Redis => LAST_CALL,
+            Protocol::Http => Duration::ZERO,
+        }
+    }
+
     /// The credential that a connection starts with.
     fn newcomers(&self) -> Credential {
         if self.credentials.has_tokens() {
@@ -188,6 +203,8 @@ impl Listeners {
             options,
             started: Instant::now(),
             proxies: redis::Proxies::default(),
+            checks: http::Checks::default(),
+            redis_listeners: watch::Sender::new(()),
             tls_thread,
         });
         let scheduler = &shared.limits.scheduler;
@@ -211,7 +228,7 @@ impl Listeners {
         let watcher = shared.clone();
         let watching = tokio::spawn(async move {
             tokio::join!(
-                watcher.store.watch_reads(),
+                watcher.store.read_check.watch(&watcher.store.handle),
                 watcher.proxies.follow(&watcher.store.handle)
             )
         });
@@ -303,26 +320,57 @@ impl Listener {
                 )
             })?;
         let listener = TcpListener::from_std(self.socket)?;
-        let (protocol, full) = match service {
-            Service::Http(_) => (Protocol::Http, http::too_many_connections_response()),
-            Service::Redis(_) => (
-                Protocol::Redis,
-                format!("-ERR {}\r\n", redis::TOO_MANY_CONNECTIONS),
-            ),
-        };
-        let stop = watch::Sender::new(false);
-        let mut stopping = std::pin::pin!(async {
+        let protocol = service.protocol();
+        let _open = (protocol == Protocol::Redis).then(|| shared.redis_listeners.subscribe());
+        let (stop, mut deadline) = (watch::Sender::new(false), tokio::time::Instant::now());
+        let mut has_a_balancer = false;
+        let last_call = async {
             shared.store.handle.stopping().await;
-            if matches!(protocol, Protocol::Redis) {
-                let has_a_proxy = shared.proxies.count() > 0;
-                sleep(if has_a_proxy {
-                    LAST_CALL_FOR_PROXIES
-                } else {
-                    LAST_CALL
-                })
-                .await;
-            }
-        });
+            shared.checks.note_stop();
+            let now = tokio::time::Instant::now();
+            deadline = now + shared.last_call(Protocol::Redis) + redis::LONGEST_FAREWELL + DRAIN;
+            has_a_balancer = shared.checks.has_a_balancer();
+            sleep_until(now + shared.last_call(protocol)).await;
+        };
+        service.accept(&listener, shared, &stop, last_call).await;
+        stop.send_replace(true);
+        let late = watch::Sender::new(false);
+        if protocol == Protocol::Http && has_a_balancer {
+            // A balancer whose check is refused cuts the connections that are still being answered.
+            let ended = timeout_at(
+                deadline,
+                join(stop.closed(), shared.redis_listeners.closed()),
+            );
+            service.accept(&listener, shared, &late, ended).await;
+        }
+        drop(listener);
+        late.send_replace(true);
+        let _ = timeout_at(deadline, join(stop.closed(), late.closed())).await;
+        Ok(())
+    }
+}
+
+impl Service {
+    fn protocol(&self) -> Protocol {
+        match self {
+            Self::Http(_) => Protocol::Http,
+            Self::Redis(_) => Protocol::Redis,
+        }
+    }
+
+    /// Takes connections until the `end`. They go on until `stop` tells them otherwise.
+    async fn accept(
+        &self,
+        listener: &TcpListener,
+        shared: &Arc<Shared>,
+        stop: &watch::Sender<bool>,
+        end: impl Future,
+    ) {
+        let (protocol, mut end) = (self.protocol(), std::pin::pin!(end));
+        let full = match protocol {
+            Protocol::Http => http::too_many_connections_response(),
+            Protocol::Redis => format!("-ERR {}\r\n", redis::TOO_MANY_CONNECTIONS),
+        };
         let mut backlog = redis::Backlog::new(&shared.store.handle, listener.as_fd(), MAX_BACKLOG);
         for attempt in 1u64.. {
             if attempt.is_multiple_of(ACCEPTS_IN_A_TURN) {
@@ -333,14 +381,14 @@ impl Listener {
             }
             let accepted = tokio::select! {
                 biased;
-                () = &mut stopping => break,
+                _ = &mut end => break,
                 () = backlog.follow_pause() => continue,
                 accepted = listener.accept() => accepted,
             };
             let (socket, source) = match accepted {
                 Ok(accepted) => accepted,
                 Err(error) => {
-                    tracing::warn!("cannot accept a client on {}: {error}", self.address);
+                    tracing::warn!("cannot accept a client over {protocol:?}: {error}");
                     sleep(Duration::from_millis(200)).await;
                     continue;
                 }
@@ -360,16 +408,12 @@ impl Listener {
                 socket,
                 arrived,
                 slot,
-                service.clone(),
+                self.clone(),
                 shared.clone(),
                 Stop(stop.subscribe()),
             );
             shared.limits.spawn(client, connection);
         }
-        drop(listener);
-        stop.send_replace(true);
-        let _ = timeout(redis::LONGEST_FAREWELL + DRAIN, stop.closed()).await;
-        Ok(())
     }
 }
 

@@ -16,6 +16,7 @@ mod confirming;
 mod look_ahead;
 
 use std::ffi::c_int;
+use std::net::Shutdown;
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,6 +25,7 @@ use std::time::Instant;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::ioctl::{Getter, Opcode, ioctl};
+use socket2::SockRef;
 
 use self::confirming::Waits;
 pub use self::confirming::{Confirmation, Risk, confirm};
@@ -84,15 +86,20 @@ impl Presence {
         *self.socket.lock().unwrap() = None;
     }
 
-    /// Call when the node gives up the connection. For the commands that go on, the client has then gone.
+    /// Call when the node gives up the connection, but some of its commands go on. For those, the client has then gone.
     pub fn end(&self) {
         self.has_ended.store(true, Relaxed);
+        self.ask(|socket| SockRef::from(&socket).shutdown(Shutdown::Both));
         self.refuse_writes();
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.has_ended.load(Relaxed)
     }
 
     /// Whether the client has closed or half closed the connection, even if what it sent before is still unread.
     pub fn has_hung_up(&self) -> bool {
-        self.has_ended.load(Relaxed)
+        self.has_ended()
             || (self.ask(|socket| shows(socket, PollFlags::RDHUP))).unwrap_or(true)
             || self.tls_shows(Sight::Closed)
     }

@@ -1,21 +1,15 @@
 //! The node, as the doors see it: checked requests in, signed answers out.
 
-use std::convert::Infallible;
-use std::time::{Duration, Instant};
-
-use cartwheel_protocol::{Found, Level, Node, Refusal, Reply, Request, Saved, Write};
+use cartwheel_protocol::{Found, Level, Refusal, Reply, Request, Saved, Write};
 use cartwheel_ring::Key;
 use cartwheel_runtime::{Handle, Stopped};
-use tokio::sync::Mutex;
 
 use crate::check::{Checker, Wrong};
 use crate::limits::Client;
 use crate::merge::Inexact;
+use crate::read_check::ReadCheck;
 use crate::redis::{Census, Gates, Scripts, SharedMap};
 use crate::rendered::Rendered;
-
-const READS_LOOK: Duration = Duration::from_millis(300);
-const READS_WATCHED_FOR: Duration = Duration::from_mins(2);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -83,8 +77,7 @@ pub struct Store {
     pub(crate) scripts: Scripts,
     pub(crate) slot_map: SharedMap,
     pub(crate) http_map: SharedMap,
-    /// With when it was last asked for.
-    could_read: Mutex<Option<(Instant, bool)>>,
+    pub(crate) read_check: ReadCheck,
 }
 
 impl Store {
@@ -102,7 +95,7 @@ impl Store {
             scripts: Scripts::default(),
             slot_map: SharedMap::for_redis(),
             http_map: SharedMap::for_http(),
-            could_read: Mutex::default(),
+            read_check: ReadCheck::default(),
         }
     }
 
@@ -115,27 +108,9 @@ impl Store {
         .map(|it| *it)
     }
 
-    /// Whether this node's reads are, as a rule, not degraded. Anyone may ask, so the node is asked only now and then.
+    /// Whether this node's reads are, as a rule, not degraded.
     pub async fn can_read(&self) -> Result<bool, Stopped> {
-        let mut latest = self.could_read.lock().await;
-        let verdict = match *latest {
-            Some((_, verdict)) => verdict,
-            None => self.handle.with_node(Node::can_read_most_keys).await?,
-        };
-        *latest = Some((Instant::now(), verdict));
-        Ok(verdict)
-    }
-
-    /// Keeps that answer up to date while anyone asks for it, since a cut is found only by asking the other side.
-    pub async fn watch_reads(&self) -> Result<Infallible, Stopped> {
-        loop {
-            tokio::time::sleep(READS_LOOK).await;
-            let mut latest = self.could_read.lock().await;
-            latest.take_if(|(asked, _)| asked.elapsed() > READS_WATCHED_FOR);
-            if let Some((_, verdict)) = &mut *latest {
-                *verdict = self.handle.with_node(Node::can_read_most_keys).await?;
-            }
-        }
+        self.read_check.passes(&self.handle).await
     }
 
     fn is_upgraded(&self) -> bool {

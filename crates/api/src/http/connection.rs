@@ -8,7 +8,7 @@ use std::task::{Context, Poll, ready};
 
 use axum::Router;
 use axum::body::{Body, HttpBody};
-use axum::http::header::CONNECTION;
+use axum::http::header::{CACHE_CONTROL, CONNECTION};
 use axum::http::{HeaderValue, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -133,8 +133,10 @@ async fn respond(
     });
     let outcome = route(shared, client, router, request, proof).await;
     // A refused request's body is left unread, and so is a stranger's.
-    let is_last = outcome.is_err() || is_anonymous || has_long_head;
+    let is_last = outcome.is_err() || is_anonymous || has_long_head || shared.checks.is_stopping();
     let mut response = outcome.into_response();
+    // Some caches keep an answer that says nothing of that, and would show a cart that has been sold.
+    (response.headers_mut().entry(CACHE_CONTROL)).or_insert(HeaderValue::from_static("no-store"));
     // A stranger must not fill the slow log.
     if let Some(command) = command.filter(|_| !is_anonymous) {
         client.end(

@@ -80,7 +80,7 @@ pub async fn serve_connection(
             );
         }
         // A health checker is told to reconnect, so that its deadline never cuts a check short.
-        let is_last = stop.has_come() || client.is_stranger_near_deadline();
+        let is_last = shared.checks.is_stopping() || client.is_stranger_near_deadline();
         put_head(status, is_last, &mut output);
         if permit.is_some() || output.len() > ALLOWANCE_BYTES {
             permit
@@ -205,6 +205,7 @@ fn put_head(status: StatusCode, is_last: bool, output: &mut Vec<u8>) {
         if is_last { "\r\nconnection: close" } else { "" },
         "\r\ncontent-length: ",
         digits.format(body_bytes),
+        "\r\ncache-control: no-store",
     ];
     parts
         .iter()

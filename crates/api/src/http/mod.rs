@@ -4,6 +4,7 @@ mod batch;
 mod body;
 mod carts;
 mod changes;
+mod checks;
 mod collections;
 mod connection;
 mod deadline;
@@ -44,6 +45,7 @@ use utoipa_axum::routes;
 
 pub(crate) use self::carts::decode_write;
 pub use self::carts::{Cart, items, room_for};
+pub use self::checks::Checks;
 pub(crate) use self::connection::{serve_connection, too_many_connections_response};
 pub use self::extract::{CartKey, ObjectKey};
 pub(crate) use self::extract::{Query, key_in};
@@ -141,6 +143,12 @@ struct Ready {
 impl Ready {
     /// Anyone may ask, so the warning leaves the details to the log.
     fn of(shared: &Shared) -> Result<Self, Problem> {
+        if shared.checks.is_stopping() {
+            return Err(Problem::new(
+                StatusCode::NOT_FOUND,
+                "this node is stopping; use another",
+            ));
+        }
         if shared.store.handle.is_name_contested() {
             let detail = "this node is finding out whether another process holds its name";
             return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail));
@@ -162,6 +170,7 @@ impl Ready {
 /// Whether this node serves
 #[utoipa::path(get, path = READY_PATH, tag = "health", responses(
     (status = 200, body = Ready, description = "It does"),
+    (status = 404, body = Problem, content_type = "application/problem+json", description = "It is stopping"),
     (status = 503, body = Problem, content_type = "application/problem+json", description = "Not yet"),
 ))]
 async fn ready(State(shared): State<Arc<Shared>>) -> Result<Json<Ready>, Problem> {
@@ -173,9 +182,11 @@ async fn ready(State(shared): State<Arc<Shared>>) -> Result<Json<Ready>, Problem
 /// Point the health check of a load balancer within a data center here.
 #[utoipa::path(get, path = QUORUM_PATH, tag = "health", responses(
     (status = 200, body = Ready, description = "It serves, and reaches W nodes"),
+    (status = 404, body = Problem, content_type = "application/problem+json", description = "It is stopping, and still answers what it has begun"),
     (status = 503, body = Problem, content_type = "application/problem+json", description = "It does not"),
 ))]
 async fn quorum(State(shared): State<Arc<Shared>>) -> Result<Json<Ready>, Problem> {
+    shared.checks.note_balancer();
     let ready = Ready::of(&shared)?;
     match (shared
         .store
@@ -196,11 +207,13 @@ async fn quorum(State(shared): State<Arc<Shared>>) -> Result<Json<Ready>, Proble
 /// Point the health check of a load balancer that chooses between data centers here. It fails within 5 s of a cut.
 #[utoipa::path(get, path = READS_PATH, tag = "health", responses(
     (status = 200, body = Ready, description = "It reaches W nodes, and R owners of at least half the keys"),
+    (status = 404, body = Problem, content_type = "application/problem+json", description = "It is stopping, and still answers what it has begun"),
     (status = 503, body = Problem, content_type = "application/problem+json", description = "It does not"),
 ))]
 async fn reads(State(shared): State<Arc<Shared>>) -> Result<Json<Ready>, Problem> {
-    match shared.store.can_read().await? {
-        true => quorum(State(shared)).await,
+    let ready = quorum(State(shared.clone())).await;
+    match shared.store.can_read().await? || ready.is_err() {
+        true => ready,
         false => Err(Problem::new(
             StatusCode::SERVICE_UNAVAILABLE,
             "this node reaches too few owners of most keys, so its reads may be stale; use another data center if one is in reach",

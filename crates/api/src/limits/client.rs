@@ -37,6 +37,10 @@ pub struct Client {
     pub arrived: AtomicU64,
     pub last_reply: AtomicU64,
     pub commands: AtomicU64,
+    /// How many writes it has [asked](Self::call) of the node.
+    pub writes_begun: AtomicU64,
+    /// How many of its commands are between two of their keys' writes. Those go on, however the connection ends.
+    pub between_keys: AtomicUsize,
     /// From `CLIENT SETNAME`.
     pub name: Mutex<Vec<u8>>,
     address: OnceLock<SocketAddr>,
@@ -59,6 +63,8 @@ impl Client {
             arrived: opened.as_micros().into(),
             last_reply: 0.into(),
             commands: 0.into(),
+            writes_begun: 0.into(),
+            between_keys: 0.into(),
             name: Mutex::default(),
             address: OnceLock::new(),
             limits,

@@ -111,6 +111,14 @@ struct Entry {
     task: Option<Task<()>>,
 }
 
+impl Entry {
+    fn is_owed_an_answer(&self) -> bool {
+        self.protocol == Protocol::Http
+            && self.client.timer.is(WaitingOn::Node)
+            && !self.client.presence.has_hung_up()
+    }
+}
+
 fn take_out<K: Ord>(sets: &mut BTreeMap<K, BTreeSet<u64>>, key: &K, id: u64) {
     if (sets.get_mut(key)).is_some_and(|ids| ids.remove(&id) && ids.is_empty()) {
         sets.remove(key);
@@ -154,6 +162,16 @@ impl Table {
         }
         take_out(&mut self.strangers, &entry.source, id);
         Some(entry)
+    }
+
+    /// Ends a connection's task, unless that has begun what it must finish. It then only loses its client.
+    fn close(&mut self, id: u64) {
+        if let Some(Entry { client, task, .. }) = self.remove(id)
+            && client.between_keys.load(Relaxed) > 0
+        {
+            client.presence.end();
+            task.into_iter().for_each(Task::detach);
+        }
     }
 
     /// The connection that must leave a full group so that one of `newcomer`'s can join it.
@@ -255,7 +273,7 @@ impl Limits {
 
     /// Closes a connection, if it is open.
     pub fn forget(&self, id: u64) {
-        self.table().remove(id);
+        self.table().close(id);
     }
 
     pub(super) fn authenticate(
@@ -298,11 +316,13 @@ impl Limits {
     }
 
     /// A stranger's deadline runs whatever it sends. So does that of a client whose token has been revoked.
+    /// It stands only while the node owes an answer over HTTP, since `/health/stoppable` may wait for hours.
     pub(super) fn look_at_connections(&self, credentials: &Credentials) {
         let mut table = self.table();
         let (shortages, most_buffered) = (self.budget.take_shortages(), self.count_buffers(&table));
         let (mut overdue, mut revoked) = (Vec::new(), Vec::new());
-        for (id, Entry { client, proof, .. }) in &table.entries {
+        for (id, entry) in &table.entries {
+            let Entry { client, proof, .. } = entry;
             let has_most = Some(client.credential());
             let short_pools = Pool::ALL
                 .into_iter()
@@ -322,13 +342,15 @@ impl Limits {
             );
             if !client.is_stranger() {
                 revoked.extend(credentials.role_of(*proof).is_none().then_some(*id));
-            } else if client.looks_as_stranger.fetch_add(1, Relaxed) >= looks_in(self.timeout) {
+            } else if !entry.is_owed_an_answer()
+                && client.looks_as_stranger.fetch_add(1, Relaxed) >= looks_in(self.timeout)
+            {
                 reason = reason.or(Some(Rejection::SlowClient));
             }
             overdue.extend(reason.map(|reason| (*id, reason)));
         }
         for (id, reason) in overdue {
-            table.remove(id);
+            table.close(id);
             self.count(reason);
         }
         for id in revoked {
@@ -408,7 +430,7 @@ impl Limits {
                 self.count(Rejection::TooManyConnections);
                 return Err(TooManyConnections);
             };
-            table.remove(id);
+            table.close(id);
             self.count(if newcomer == Credential::STRANGERS {
                 Rejection::StrangerEvicted
             } else {

@@ -4,6 +4,7 @@
 //! number of places in that line, and the rest of its requests wait behind its own.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use cartwheel_protocol::{Reply, Request};
@@ -39,6 +40,9 @@ impl Client {
     /// Gives the node a request once there is room for it, and waits for the reply.
     pub async fn call(&self, handle: &Handle, request: Request) -> Result<Reply, Stopped> {
         let since = clock::now();
+        if matches!(request, Request::Write(_)) {
+            self.writes_begun.fetch_add(1, Relaxed);
+        }
         let room = match handle.room() {
             Some(room) => room,
             None => Box::pin(self.wait_for_rooms(handle, 1))

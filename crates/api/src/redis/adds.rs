@@ -12,7 +12,7 @@ use cartwheel_ring::Key;
 use foldhash::HashMap;
 
 use super::ask::{adding, may_have_expired, quantity_after_add};
-use super::attempt::{Attempt, Ran};
+use super::attempt::{Attempt, Halt, Ran};
 use super::execution::{Execution, Snapshot};
 use crate::store::{self, Failure};
 
@@ -22,6 +22,16 @@ pub enum Undecided {
     NothingWritten,
     /// Its only change has been saved, and an earlier read lacks that.
     RenewedInDoubt,
+}
+
+impl Undecided {
+    /// What came of that edit. Its failure must not say that nothing was written, if the renewal was.
+    pub fn qualify(&self, edited: Result<Ran, Halt>) -> Result<Ran, Halt> {
+        match (self, edited) {
+            (Self::RenewedInDoubt, Err(Halt::Failed(_))) => Err(Failure::RenewedLate.into()),
+            (_, edited) => edited,
+        }
+    }
 }
 
 /// Saves a job's `adds` as one write. If its home foresees that one finds no number, or overflows, none is saved and there are no answers: only a

@@ -19,7 +19,7 @@ use super::adds::{self, Undecided};
 use super::execution::{Environment, Execution, Snapshot};
 use super::freshness::{self, Freshness};
 use super::holds::Holds;
-use super::spanning::MAX_PART_BYTES;
+use super::spanning::PART_BYTES;
 use super::watch::Version;
 use crate::lifetime::check_renewal;
 use crate::limits::{MemoryPermit, Rejection, ReplyMemory, SMALL_ROW_BYTES, memory_to_read};
@@ -77,6 +77,8 @@ pub struct Attempt<'a> {
     shared_room: Option<&'a AtomicUsize>,
     /// How the client's reply is to begin, if not as this job's first.
     first_byte: Option<u8>,
+    /// The most that a rehearsal may answer with.
+    reply_room: usize,
 }
 
 impl<'a> Attempt<'a> {
@@ -89,6 +91,7 @@ impl<'a> Attempt<'a> {
             is_approved: false,
             shared_room: None,
             first_byte: None,
+            reply_room: PART_BYTES,
         }
     }
 
@@ -113,6 +116,10 @@ impl<'a> Attempt<'a> {
         }
     }
 
+    pub fn with_reply_room(self, reply_room: usize) -> Self {
+        Self { reply_room, ..self }
+    }
+
     /// Works a job of one command out against a read, and writes nothing.
     pub async fn rehearse(self, found: &Found, holds_the_key: bool) -> Result<Outcome, Failure> {
         self.check_guard(found)?;
@@ -121,7 +128,7 @@ impl<'a> Attempt<'a> {
         {
             return Err(Failure::MayLackOwnWrite);
         }
-        let outcome = self.work_out(found, MAX_PART_BYTES, holds_the_key).await?;
+        let outcome = self.work_out(found, self.reply_room, holds_the_key).await?;
         outcome.or(Err(Failure::ReadsTooMuch))
     }
 
@@ -212,7 +219,7 @@ impl<'a> Attempt<'a> {
             Ok(ran) => Ok(ran),
             Err(why) => match lifetime.filter(|_| why == Undecided::NothingWritten) {
                 Some(lifetime) => Box::pin(self.renew_after_a_read(lifetime)).await,
-                None => self.edit().await,
+                None => why.qualify(self.edit().await),
             },
         }
     }
@@ -240,7 +247,7 @@ impl<'a> Attempt<'a> {
             Ok(ran) => Ok(ran),
             Err(why) => {
                 let kept = kept.filter(|_| why == Undecided::NothingWritten);
-                self.edit_from(kept, began).await
+                why.qualify(self.edit_from(kept, began).await)
             }
         }
     }

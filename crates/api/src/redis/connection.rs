@@ -18,7 +18,7 @@ use tokio::io::ReadBuf;
 
 use super::execution::Environment;
 use super::farewell::{Farewell, Stage};
-use super::frame::{Frame, NoFrame};
+use super::frame::{Frame, NoFrame, Oversize};
 use super::output::Output;
 use super::pauses::PauseWatch;
 use super::pipeline::{Envelope, MAX_START_BYTES, Pipeline};
@@ -55,6 +55,7 @@ pub async fn serve_connection(
         permit: MemoryPermit::empty(client),
         input: BytesMut::new(),
         needed: 1,
+        oversize: None,
         has_ended: false,
         request_memory: RequestMemory::new(client),
         pipeline: Pipeline::new(&environment),
@@ -96,6 +97,8 @@ struct Connection<'a> {
     input: BytesMut,
     /// The least that `input` must hold for there to be a whole command in it.
     needed: usize,
+    /// Present while such a command is being read.
+    oversize: Option<Oversize>,
     /// The client will send no more, but may be waiting for its replies.
     has_ended: bool,
     request_memory: RequestMemory<'a>,
@@ -108,13 +111,18 @@ struct Connection<'a> {
 
 impl Connection<'_> {
     fn go_round(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        if self.environment.client.presence.has_ended() {
+            return Poll::Ready(Ok(()));
+        }
         self.session.is_over |= self.stage() == Stage::Over;
         if self
             .farewell
             .as_deref()
             .is_some_and(Farewell::is_out_of_time)
         {
-            self.environment.give_no_more_turns();
+            if self.environment.run_out_of_time() {
+                self.pipeline.wake_all();
+            }
             self.look_ahead.cut_short();
         }
         self.request_memory.take_turn(cx);
@@ -194,12 +202,13 @@ impl Connection<'_> {
             .resize(self.held().saturating_sub(ALLOWANCE_BYTES));
         self.count_buffers();
 
-        let has_begun_a_request = !self.input.is_empty() || self.request_memory.is_held();
+        let has_begun_a_request =
+            !self.input.is_empty() || self.request_memory.is_held() || self.oversize.is_some();
         let is_mid_request = is_waiting && has_begun_a_request && !self.request_memory.is_waiting();
         let is_clients_move = is_mid_request || !sent.all;
         let timer = &self.environment.client.timer;
         timer.set(match () {
-            // A client that is too slow is dropped with its commands, which must not be between two keys.
+            // It cannot be blamed for the memory of commands that would go on without it.
             () if self.environment.writes_several_keys() => WaitingOn::Node,
             () if is_clients_move => WaitingOn::Client,
             () if is_quiet => WaitingOn::Nobody,
@@ -291,8 +300,22 @@ impl Connection<'_> {
             if self.pipeline.poll_room(cx).is_pending() {
                 return has_started;
             }
+            if let Some(outcome) = self.discard_oversize() {
+                match outcome {
+                    Ok(()) => self.pipeline.answer(self.session.refuse_oversize(), None),
+                    Err(NoFrame::Incomplete(_)) => break,
+                    Err(why) => self.pipeline.answer(self.session.give_up(why), None),
+                }
+                self.request_memory.finish(0);
+                has_started = true;
+                continue;
+            }
             let frame = match Frame::parse(&self.input, self.session.limits()) {
                 Ok(frame) => frame,
+                Err(NoFrame::TooLarge) if self.session.role().is_some() => {
+                    self.oversize = Some(Oversize::default());
+                    continue;
+                }
                 Err(NoFrame::Incomplete(needed)) => {
                     self.needed = needed;
                     break;
@@ -340,29 +363,45 @@ impl Connection<'_> {
         has_started
     }
 
+    /// `None` unless such a command is being read.
+    fn discard_oversize(&mut self) -> Option<Result<(), NoFrame>> {
+        let outcome = self.oversize.as_mut()?.discard(&mut self.input);
+        self.input = BytesMut::from(&self.input[..]);
+        match outcome {
+            Err(NoFrame::Incomplete(needed)) => self.needed = needed,
+            _ => (self.needed, self.oversize) = (1, None),
+        }
+        Some(outcome)
+    }
+
     fn stage(&self) -> Stage {
         self.farewell.as_ref().map_or(Stage::Serving, |it| it.stage)
     }
 
     /// This needs no room, so it finds the end of a pipeline however slow the commands under way are.
     fn skip_commands(&mut self) -> bool {
-        let farewell = self.farewell.as_mut().expect("it has that stage");
-        let before = farewell.skipped;
+        let mut skipped = 0;
         self.pipeline.leave_line();
         while self.input.len() >= self.needed && !self.session.is_over {
-            match Frame::parse(&self.input, self.session.limits())
-                .map(|frame| (frame.length, frame.words.len()))
-            {
+            let is_oversize = self.oversize.is_some();
+            let command = match self.discard_oversize() {
+                Some(outcome) => outcome.map(|()| (0, 1)),
+                None => Frame::parse(&self.input, self.session.limits())
+                    .map(|frame| (frame.length, frame.words.len())),
+            };
+            match command {
                 Ok((length, words)) => {
-                    farewell.skipped += words.min(1);
+                    skipped += words.min(1);
                     self.input.advance(length);
                     self.needed = 1;
                 }
                 Err(NoFrame::Incomplete(needed)) => self.needed = needed,
+                Err(NoFrame::TooLarge) if !is_oversize => self.oversize = Some(Oversize::default()),
                 Err(_) => self.session.is_over = true,
             }
         }
-        farewell.skipped > before
+        self.farewell.as_mut().expect("it has that stage").skipped += skipped;
+        skipped > 0
     }
 
     fn refuse_skipped(&mut self, cx: &mut Context) -> bool {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex};
@@ -29,7 +30,6 @@ pub struct Environment<'a> {
     is_out_of_time: AtomicBool,
     /// The commands that are between two of their keys' writes.
     writing_several_keys: Mutex<BTreeSet<Sequence>>,
-    how_many_write_several: AtomicUsize,
 }
 
 /// While this lives, a connection that ends [waits for its command](super::connection).
@@ -42,7 +42,7 @@ impl Drop for WritingSeveralKeys<'_> {
             sequence,
         } = self.0;
         (environment.writing_several_keys.lock().unwrap()).remove(&sequence);
-        environment.how_many_write_several.fetch_sub(1, Relaxed);
+        environment.client.between_keys.fetch_sub(1, Relaxed);
     }
 }
 
@@ -65,12 +65,11 @@ impl<'a> Environment<'a> {
             front: Mutex::default(),
             is_out_of_time: AtomicBool::new(false),
             writing_several_keys: Mutex::default(),
-            how_many_write_several: AtomicUsize::new(0),
         }
     }
 
     pub fn writes_several_keys(&self) -> bool {
-        self.how_many_write_several.load(Relaxed) > 0
+        self.client.between_keys.load(Relaxed) > 0
     }
 
     /// Call when the connection ends. Gives the commands that must go on all the same.
@@ -79,17 +78,27 @@ impl<'a> Environment<'a> {
         self.writing_several_keys.lock().unwrap().clone()
     }
 
-    /// Call when a stopping node has time only for the commands whose turn has come.
-    pub fn give_no_more_turns(&self) {
-        self.is_out_of_time.store(true, Relaxed);
+    /// Call when a stopping node has time only for the commands that have begun to write. Says whether that is news.
+    pub fn run_out_of_time(&self) -> bool {
+        !self.is_out_of_time.swap(true, Relaxed)
     }
 
-    /// Call when a command's turn has come.
-    pub fn ensure_in_time(&self) -> Result<(), Failure> {
-        match self.is_out_of_time.load(Relaxed) {
-            true => Err(Failure::TurnedAway),
-            false => Ok(()),
-        }
+    /// Does a command's work, unless the node runs out of time before its first write, whatever it then waits for.
+    pub fn in_time<T>(
+        &self,
+        mut work: Pin<&mut impl Future<Output = T>>,
+    ) -> impl Future<Output = Result<T, Failure>> {
+        let mut has_written = false;
+        poll_fn(move |cx| {
+            if !has_written && self.is_out_of_time.load(Relaxed) {
+                return Poll::Ready(Err(Failure::TurnedAway));
+            }
+            // A connection's commands are polled one at a time.
+            let before = self.client.writes_begun.load(Relaxed);
+            let progress = work.as_mut().poll(cx);
+            has_written |= self.client.writes_begun.load(Relaxed) > before;
+            progress.map(Ok)
+        })
     }
 
     /// Whether a command found no spare memory for its reply, and waits to be first.
@@ -143,16 +152,14 @@ impl From<Found> for Snapshot {
 impl<'a> Execution<'a> {
     pub fn write_several_keys(self) -> WritingSeveralKeys<'a> {
         (self.environment.writing_several_keys.lock().unwrap()).insert(self.sequence);
-        self.environment
-            .how_many_write_several
-            .fetch_add(1, Relaxed);
+        self.environment.client.between_keys.fetch_add(1, Relaxed);
         WritingSeveralKeys(self)
     }
 
     /// After an error, the command must do nothing with that key.
     pub async fn wait_for(&self, turn: &Turn) -> Result<(), Failure> {
         turn.come().await;
-        self.environment.ensure_in_time()
+        self.environment.in_time(pin!(async {})).await
     }
 
     /// `known_bytes` is the size that an earlier attempt met.
@@ -175,6 +182,16 @@ impl<'a> Execution<'a> {
                 outcome => return (outcome, permit),
             }
         }
+    }
+
+    /// The same for a command that only reads.
+    pub async fn fetch_in_time(
+        &self,
+        read: Read,
+        known_bytes: Option<usize>,
+    ) -> Result<(Result<node::Reply, Stopped>, Option<MemoryPermit>), Failure> {
+        let fetching = pin!(self.fetch(read, known_bytes));
+        self.environment.in_time(fetching).await
     }
 
     /// Reserves for a row of so many bytes, whatever its size.

@@ -7,7 +7,7 @@
 //!
 //! That cannot go on for ever. A client that is never silent, although the node keeps up with it, is sending commands one
 //! by one, and will repeat only those that had no answer. If the node is still behind, the rest is skipped, and once its
-//! end has come each of those commands gets an error. So, last of all, does each that still waits for its key's turn.
+//! end has come each of those commands gets an error. So, last of all, does each that has yet to begin its write.
 
 use std::pin::Pin;
 use std::task::Context;
@@ -18,7 +18,7 @@ use tokio::time::{Instant, Sleep, sleep};
 /// No pipeline has a gap this long, even if TCP has to send a part of it again.
 const SILENCE: Duration = Duration::from_millis(250);
 const SERVING: Duration = Duration::from_secs(2);
-/// After this long, a connection reads no more, and gives no more turns.
+/// After this long, a connection reads no more, and begins no more writes.
 pub const LONGEST_FAREWELL: Duration = Duration::from_secs(4);
 /// More could not be answered before the node exits.
 const MOST_SKIPPED: usize = 1_000_000;

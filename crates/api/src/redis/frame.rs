@@ -5,6 +5,7 @@
 //! *2\r\n$4\r\nHLEN\r\n$5\r\nalice\r\n        or, typed by hand,        HLEN alice\r\n
 //! ```
 
+use bytes::Buf;
 use smallvec::SmallVec;
 
 use crate::check::{MAX_CHANGES, MAX_REQUEST_BYTES};
@@ -13,6 +14,9 @@ const MAX_INLINE_BYTES: usize = 16 << 10;
 const MAX_DIGITS: usize = 18;
 /// A word may become a change, or a key with its place in line.
 const WORD_BYTES: usize = 256;
+pub const MAX_WORDS: usize = 16 * MAX_CHANGES;
+/// No client of Redis sends a longer word, or more of them, so such a length is no part of a command.
+const MOST_IN_REDIS: usize = 512 << 20;
 
 #[derive(Debug, Clone, Copy)]
 pub struct Limits {
@@ -23,7 +27,7 @@ pub struct Limits {
 impl Limits {
     pub const AUTHENTICATED: Self = Self {
         bytes: MAX_REQUEST_BYTES,
-        words: 16 * MAX_CHANGES,
+        words: MAX_WORDS,
     };
     /// Too little to draw on the budget.
     pub const STRANGER: Self = Self {
@@ -47,6 +51,8 @@ pub enum NoFrame {
     Malformed(&'static str),
 }
 
+const WRONG_LENGTH: NoFrame = NoFrame::Malformed("a bulk string must be as long as it says");
+
 impl<'a> Frame<'a> {
     /// About what the command takes once it is parsed and under way.
     pub fn memory(&self) -> usize {
@@ -64,13 +70,7 @@ impl<'a> Frame<'a> {
         }
         let mut words = SmallVec::new();
         for _ in 0..count {
-            if *bytes.get(at).ok_or(NoFrame::Incomplete(at + 1))? != b'$' {
-                return Err(NoFrame::Malformed(
-                    "each word of a command must be a bulk string",
-                ));
-            }
-            at += 1;
-            let end = length(bytes, &mut at)?.saturating_add(at + 2);
+            let end = word_length(bytes, &mut at)?.saturating_add(at + 2);
             if end > limits.bytes {
                 return Err(NoFrame::TooLarge);
             }
@@ -78,9 +78,7 @@ impl<'a> Frame<'a> {
                 .get(at..end)
                 .ok_or(NoFrame::Incomplete(end))?
                 .strip_suffix(b"\r\n");
-            words.push(word.ok_or(NoFrame::Malformed(
-                "a bulk string must be as long as it says",
-            ))?);
+            words.push(word.ok_or(WRONG_LENGTH)?);
             at = end;
         }
         Ok(Self { words, length: at })
@@ -113,6 +111,58 @@ impl<'a> Frame<'a> {
             length: line.len(),
         })
     }
+}
+
+/// A command that is too large to keep, on its way to being thrown away. If its connection closed instead, a stock client would
+/// send again the commands before it, which have run.
+#[derive(Default)]
+pub struct Oversize {
+    /// The words that it has yet to begin, and the bytes that the present one has yet to bring.
+    words: Option<usize>,
+    bytes: Option<usize>,
+}
+
+impl Oversize {
+    /// Takes what has come of it off the `input`. Succeeds at its end.
+    pub fn discard(&mut self, input: &mut impl Buf) -> Result<(), NoFrame> {
+        let plausible = |it| (it <= MOST_IN_REDIS).then_some(it).ok_or(NoFrame::TooLarge);
+        loop {
+            let (bytes, mut at) = (input.chunk(), 0);
+            match (self.words, self.bytes) {
+                (None, _) if bytes.starts_with(b"*") => {
+                    at = 1;
+                    self.words = Some(plausible(length(bytes, &mut at)?)?);
+                }
+                (None, _) => return Err(NoFrame::TooLarge),
+                (Some(0), None) => return Ok(()),
+                (Some(words), None) => {
+                    self.bytes = Some(plausible(word_length(bytes, &mut at)?)?);
+                    self.words = Some(words - 1);
+                }
+                (_, Some(0)) => match bytes {
+                    [b'\r', b'\n', ..] => (at, self.bytes) = (2, None),
+                    [] | [_] => return Err(NoFrame::Incomplete(2)),
+                    _ => return Err(WRONG_LENGTH),
+                },
+                (_, Some(_)) if bytes.is_empty() => return Err(NoFrame::Incomplete(1)),
+                (_, Some(left)) => {
+                    at = left.min(bytes.len());
+                    self.bytes = Some(left - at);
+                }
+            }
+            input.advance(at);
+        }
+    }
+}
+
+fn word_length(bytes: &[u8], at: &mut usize) -> Result<usize, NoFrame> {
+    if *bytes.get(*at).ok_or(NoFrame::Incomplete(*at + 1))? != b'$' {
+        return Err(NoFrame::Malformed(
+            "each word of a command must be a bulk string",
+        ));
+    }
+    *at += 1;
+    length(bytes, at)
 }
 
 /// Reads digits and the line end after them.
@@ -196,6 +246,12 @@ mod tests {
             for cut in 0..length {
                 let outcome = parse(&bytes[..cut]);
                 prop_assert!(matches!(outcome, Err(NoFrame::Incomplete(need)) if cut < need && need <= length));
+            }
+            for cut in 1..length {
+                let (mut oversize, mut head) = (Oversize::default(), &bytes[..cut]);
+                prop_assert!(matches!(oversize.discard(&mut head), Err(NoFrame::Incomplete(need)) if need > head.len()));
+                let mut rest = &[head, &bytes[cut..], b"*1"].concat()[..];
+                prop_assert_eq!((oversize.discard(&mut rest), rest), (Ok(()), &b"*1"[..]));
             }
             bytes.extend(b"*1");
             prop_assert_eq!(parse(&bytes), Ok(Frame { words: words.iter().map(Vec::as_slice).collect(), length }));

@@ -5,6 +5,7 @@
 //! While a key has no home to take turns at, [`Gates`] order such commands within each node.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -27,14 +28,37 @@ use crate::turns::Place;
 
 const MOST_TRIES: usize = 4;
 const GATES: usize = 1024;
+/// A command gives up only if no line has moved for so long.
 const PATIENCE_AT_A_GATE: Duration = Duration::from_secs(3);
 
-/// Each is for some slots.
-pub struct Gates(Vec<Mutex<()>>);
+/// Each is for some keys.
+pub struct Gates {
+    all: Vec<Mutex<()>>,
+    /// How often any has been entered. A command may be inside one while it is in line for another.
+    entries: AtomicUsize,
+}
 
 impl Default for Gates {
     fn default() -> Self {
-        Self((0..GATES).map(|_| Mutex::new(())).collect())
+        Self {
+            all: (0..GATES).map(|_| Mutex::new(())).collect(),
+            entries: AtomicUsize::new(0),
+        }
+    }
+}
+
+impl Gates {
+    async fn enter(&self, gate: usize) -> Result<MutexGuard<'_, ()>, Failure> {
+        let mut entering = pin!(self.all[gate].lock());
+        loop {
+            let before = self.entries.load(Relaxed);
+            if let Ok(inside) = timeout(PATIENCE_AT_A_GATE, &mut entering).await {
+                self.entries.fetch_add(1, Relaxed);
+                return Ok(inside);
+            } else if self.entries.load(Relaxed) == before {
+                return Err(Failure::Overtaken);
+            }
+        }
     }
 }
 
@@ -173,14 +197,10 @@ impl<'a> Holds<'a> {
     async fn enter_gates(&mut self) -> Result<(), Failure> {
         // Whoever is inside may be waiting for memory.
         (self.found, self.permit) = (Vec::new(), None);
-        let Gates(gates) = &self.execution.environment.store.gates;
-        for gate in BTreeSet::from_iter(
-            self.reads
-                .iter()
-                .map(|it| usize::from(it.key.slot()) % GATES),
-        ) {
-            let entered = timeout(PATIENCE_AT_A_GATE, gates[gate].lock()).await;
-            self.gates.push(entered.or(Err(Failure::Overtaken))?);
+        let gates = &self.execution.environment.store.gates;
+        let gate_of = |read: &Read| read.key.table_hash() as usize % GATES;
+        for gate in BTreeSet::from_iter(self.reads.iter().map(gate_of)) {
+            self.gates.push(gates.enter(gate).await?);
         }
         Ok(())
     }

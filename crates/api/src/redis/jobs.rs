@@ -3,6 +3,8 @@
 //! Some refusals are meant for only a few of a job's commands, as when one of them overfills the cart. Nothing has been
 //! written then, and the commands are run one by one, so that each gets the answer that it would have got alone.
 
+use std::pin::pin;
+
 use cartwheel_commands::{Answer, Command, Job, Reply, Step, Unfounded, View};
 use cartwheel_protocol::Refusal;
 use cartwheel_ring::Key;
@@ -86,20 +88,19 @@ async fn attempt(
         environment.finished.lock().unwrap().push(finished);
     };
     let attempt = Attempt::of(execution, key, job);
-    let outcome = match (environment.ensure_in_time(), plain_view(job)) {
-        (Err(failure), _) => Err(failure.into()),
-        (Ok(()), None) => attempt.run().await,
-        (Ok(()), Some(view)) => {
-            let (outcome, permit) = execution.fetch(attempt.first_read(), None).await;
-            let shape = Shape::View(view.clone());
-            finish(
-                sequence,
-                Place::Fetched(Box::new(Fetched { outcome, shape })),
-                permit,
-            );
-            return 1;
-        }
+    let outcome = match plain_view(job) {
+        None => environment.in_time(pin!(attempt.run())).await,
+        Some(view) => match execution.fetch_in_time(attempt.first_read(), None).await {
+            Ok((outcome, permit)) => {
+                let shape = Shape::View(view.clone());
+                let fetched = Box::new(Fetched { outcome, shape });
+                finish(sequence, Place::Fetched(fetched), permit);
+                return 1;
+            }
+            Err(failure) => Err(failure),
+        },
     };
+    let outcome = outcome.unwrap_or_else(|failure| Err(failure.into()));
     let (replies, mut permit) = match outcome {
         Ok(mut ran) => (ran.replies(job), ran.permit),
         Err(Halt::TakeApart) => return 0,

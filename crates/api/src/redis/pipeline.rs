@@ -9,7 +9,7 @@
 //! that wait in the socket cost nothing, where as futures they would take the time of an overloaded node.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
 use cartwheel_commands::{Command, Protocol, Reply, Step, View};
@@ -284,6 +284,7 @@ impl<'a> Pipeline<'a> {
             environment: self.environment,
             sequence: self.next_sequence,
         };
+        let environment = self.environment;
         if work.may_write() {
             self.burst.note_write(self.next_sequence);
         }
@@ -337,7 +338,8 @@ impl<'a> Pipeline<'a> {
             Work::Count { counting, keys } => {
                 let sum = self.count(execution, counting, keys);
                 self.run(execution, async move {
-                    let outcome = sum.await.map(|sum| _ = reply.integer(sum));
+                    let sum = environment.in_time(pin!(sum)).await.flatten();
+                    let outcome = sum.map(|sum| _ = reply.integer(sum));
                     (answered(outcome, reply), None)
                 })
             }
@@ -347,15 +349,16 @@ impl<'a> Pipeline<'a> {
                     .map(|key| self.key_order.take(key, Access::Read))
                     .collect();
                 self.run(execution, async move {
-                    for turn in &turns {
-                        if let failure @ Err(_) = execution.wait_for(turn).await {
-                            return (answered(failure, reply), None);
-                        }
-                    }
-                    match read_strings(execution, keys, freshness, &mut reply).await {
-                        Ok(permit) => (Place::Answered(reply), Some(permit)),
-                        Err(failure) => (answered(Err(failure), reply), None),
-                    }
+                    let outcome = {
+                        let work = pin!(async {
+                            for turn in &turns {
+                                turn.come().await;
+                            }
+                            read_strings(execution, keys, freshness, &mut reply).await
+                        });
+                        environment.in_time(work).await.flatten()
+                    };
+                    answered_with(outcome.map(Some), reply)
                 })
             }
             Work::Spanning(spanning, freshness) => {
@@ -367,13 +370,10 @@ impl<'a> Pipeline<'a> {
                         turn.come().await;
                     }
                     let mut permit = MemoryPermit::empty(execution.environment.client);
-                    let outcome = match execution.environment.ensure_in_time() {
-                        Ok(()) => {
-                            spanning
-                                .run(execution, freshness, &mut reply, &mut permit)
-                                .await
-                        }
-                        failure => failure,
+                    let outcome = {
+                        let work =
+                            pin!(spanning.run(execution, freshness, &mut reply, &mut permit));
+                        environment.in_time(work).await.flatten()
                     };
                     permit.resize(reply.bytes.len().saturating_sub(READ_BYTES));
                     (
@@ -386,34 +386,39 @@ impl<'a> Pipeline<'a> {
                 let Store {
                     scripts, checker, ..
                 } = execution.environment.store;
-                let permit = execution.reserve(MAX_RESULT_BYTES).await;
-                let credential = execution.environment.client.credential();
-                let outcome = scripts
-                    .run_keyless(checker, credential, script, &mut reply)
-                    .await;
-                (answered(outcome, reply), Some(permit))
+                let outcome = {
+                    let work = pin!(async {
+                        let permit = execution.reserve(MAX_RESULT_BYTES).await;
+                        let credential = environment.client.credential();
+                        let run = scripts.run_keyless(checker, credential, script, &mut reply);
+                        run.await.map(|()| Some(permit))
+                    });
+                    environment.in_time(work).await.flatten()
+                };
+                answered_with(outcome, reply)
             }),
             Work::Errand(errand) => {
                 let turn = (errand.keeps_order())
                     .then(|| self.key_order.take(errand.key(), Access::Alone));
                 self.run(execution, async move {
-                    let outcome = async {
-                        if let Some(turn) = &turn {
-                            execution.wait_for(turn).await?;
-                        }
-                        errand.run(execution, &mut reply).await
+                    let outcome = {
+                        let work = pin!(async {
+                            if let Some(turn) = &turn {
+                                turn.come().await;
+                            }
+                            errand.run(execution, &mut reply).await
+                        });
+                        environment.in_time(work).await.flatten()
                     };
-                    match outcome.await {
-                        Ok(permit) => (Place::Answered(reply), permit),
-                        Err(failure) => (answered(Err(failure), reply), None),
-                    }
+                    answered_with(outcome, reply)
                 })
             }
             Work::Survey(survey, scope) => self.run(execution, async move {
-                match survey.run(&scope, execution, &mut reply).await {
-                    Ok(permit) => (Place::Answered(reply), permit),
-                    Err(failure) => (answered(Err(failure), reply), None),
-                }
+                let outcome = {
+                    let work = pin!(survey.run(&scope, execution, &mut reply));
+                    environment.in_time(work).await.flatten()
+                };
+                answered_with(outcome, reply)
             }),
             Work::Cluster(question) => self.run(execution, async move {
                 let permit = execution.reserve(MAP_GUESS_BYTES).await;
@@ -506,6 +511,11 @@ impl<'a> Pipeline<'a> {
         let is_wanted = |it: &Running| it.command.is_some_and(|it| commands.contains(&it));
         let rest = FuturesUnordered::from_iter(self.running.into_iter().filter(is_wanted));
         rest.count()
+    }
+
+    /// Has every future polled again.
+    pub fn wake_all(&mut self) {
+        self.running = std::mem::take(&mut self.running).into_iter().collect();
     }
 
     fn poll_futures(&mut self, cx: &mut Context) {
@@ -824,7 +834,10 @@ impl<'a> Pipeline<'a> {
                 return (answered(failure, Reply::new(protocol)), None);
             }
             let (outcome, permit) = match request {
-                Request::Read(read) => execution.fetch(*read, None).await,
+                Request::Read(read) => match execution.fetch_in_time(*read, None).await {
+                    Ok(fetched) => fetched,
+                    Err(failure) => return answered_with(Err(failure), Reply::new(protocol)),
+                },
                 request => match client.ensure_nothing_dropped() {
                     Ok(()) => (execution.save(&key, request).await, None),
                     failure => return (answered(failure, Reply::new(protocol)), None),
@@ -905,7 +918,12 @@ async fn follow_up(
     _turn: Option<Turn>,
 ) -> (Place, Option<MemoryPermit>) {
     let (outcome, permit) = match outcome {
-        Ok(node::Reply::TooLarge { read, bytes }) => execution.fetch(*read, Some(bytes)).await,
+        Ok(node::Reply::TooLarge { read, bytes }) => {
+            match execution.fetch_in_time(*read, Some(bytes)).await {
+                Ok(fetched) => fetched,
+                Err(failure) => return answered_with(Err(failure), Reply::new(Protocol::Resp2)),
+            }
+        }
         outcome => (outcome, None),
     };
     (
@@ -922,6 +940,17 @@ async fn conclude(execution: Execution<'_>, mut fetched: Fetched) -> Place {
         adds::learn_what_is_left(execution, key, add).await;
     }
     Place::Fetched(Box::new(fetched))
+}
+
+/// For a command that may keep some memory for its reply.
+fn answered_with(
+    outcome: Result<Option<MemoryPermit>, Failure>,
+    reply: Reply,
+) -> (Place, Option<MemoryPermit>) {
+    match outcome {
+        Ok(permit) => (Place::Answered(reply), permit),
+        Err(failure) => (answered(Err(failure), reply), None),
+    }
 }
 
 fn answered(outcome: Result<(), Failure>, mut reply: Reply) -> Place {

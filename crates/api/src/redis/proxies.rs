@@ -2,6 +2,7 @@
 //!
 //! It asks any one node, on a connection that stays open and sends nothing else. That node tells its data center to spare the
 //! address until the next such request is overdue. A client that only looks like that, and does not ask again, gets its news then.
+//! A node that has just started asks a few neighbours what they know, with a message that names no address.
 
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex, Weak};
@@ -10,6 +11,7 @@ use std::time::{Duration, Instant};
 use cartwheel_protocol::{Level, Node};
 use cartwheel_runtime::{Handle, Stopped, Topic};
 use foldhash::HashMap;
+use rand::seq::IndexedRandom;
 
 /// A connection that is still open and silent this long after its request has stayed so.
 const STAYS: Duration = Duration::from_millis(400);
@@ -17,6 +19,8 @@ const LOOK: Duration = Duration::from_millis(100);
 /// An address is spared for as long as it has been asking, within these. So one that goes on is seldom announced.
 const SHORTEST: Duration = Duration::from_secs(7);
 const LONGEST: Duration = Duration::from_secs(60);
+/// A new node asks one neighbour at each of its first looks, since any may be down, or new too.
+const FIRST_QUESTIONS: usize = 6;
 /// Of addresses, and of connections that are being watched. Others are taken for clients.
 const MOST: usize = 16_384;
 
@@ -52,19 +56,32 @@ impl Proxies {
     pub async fn follow(&self, handle: &Handle) -> Result<(), Stopped> {
         let mut asides = (handle.asides(Topic::Proxies)).expect("they are followed once");
         let mut looks = tokio::time::interval(LOOK);
+        let tell = |member, news: &[(IpAddr, Duration)]| {
+            let bytes = postcard::to_stdvec(news).expect("it can be written to memory");
+            handle.send_aside(Topic::Proxies, member, &bytes);
+        };
+        let mut questions = FIRST_QUESTIONS;
         loop {
             tokio::select! {
                 aside = asides.recv() => {
-                    let news: Vec<_> = postcard::from_bytes(&aside.ok_or(Stopped)?.1).unwrap_or_default();
+                    let (sender, bytes) = aside.ok_or(Stopped)?;
+                    let news: Vec<_> = postcard::from_bytes(&bytes).unwrap_or_default();
                     let (mut known, now) = (self.0.lock().unwrap(), Instant::now());
+                    if news.is_empty() && !known.spared.is_empty() {
+                        tell(sender, &known.all(now));
+                    }
                     news.into_iter().for_each(|(source, time)| known.spare(source, time, now));
                 }
                 _ = looks.tick() => {
                     let news = self.0.lock().unwrap().review(Instant::now());
-                    if !news.is_empty() && handle.level().of_protocol() >= Level::V13 {
-                        let bytes = postcard::to_stdvec(&news).expect("it can be written to memory");
-                        for member in handle.with_node(|node, _| neighbours(node)).await? {
-                            handle.send_aside(Topic::Proxies, member, &bytes);
+                    if (!news.is_empty() || questions > 0) && handle.level().of_protocol() >= Level::V13 {
+                        let members = handle.with_node(|node, _| neighbours(node)).await?;
+                        if !news.is_empty() {
+                            members.iter().for_each(|it| tell(*it, &news));
+                        }
+                        if questions > 0 {
+                            questions -= 1;
+                            members.choose(&mut rand::rng()).into_iter().for_each(|it| tell(*it, &[]));
                         }
                     }
                 }
@@ -88,6 +105,12 @@ impl Known {
             let (_, until) = self.spared.entry(source).or_insert((now, now));
             *until = (*until).max(now + time.min(LONGEST));
         }
+    }
+
+    /// With how much longer each is spared.
+    fn all(&self, now: Instant) -> Vec<(IpAddr, Duration)> {
+        let left = |(source, (_, until)): (&IpAddr, &(Instant, Instant))| (*source, *until - now);
+        self.spared.iter().map(left).collect()
     }
 
     /// Gives the addresses that the other nodes are to spare, and for how long.

@@ -11,7 +11,7 @@ use super::commands::{
     self, Args, Chore, Command, Spec, Work, is, unknown_subcommand, wrong_arity,
 };
 use super::errors::Errors;
-use super::frame::{Limits, NoFrame};
+use super::frame::{Limits, MAX_WORDS, NoFrame};
 use super::freshness::Freshness;
 use super::info::{self, REDIS_VERSION};
 use super::pipeline::{Envelope, Pipeline};
@@ -167,13 +167,19 @@ impl<'a> Session<'a> {
                 &mut reply,
             ),
             _ if self.role().is_none() => self.reject_stranger(&mut reply),
-            _ => {
-                let detail = format!(
-                    "Protocol error: too large; a command may have {MAX_REQUEST_BYTES} bytes, and a value {MAX_VALUE_BYTES}"
-                );
-                self.reject(Rejection::TooLarge, "ERR", &detail, &mut reply);
-            }
+            _ => reply = self.refuse_oversize(),
         }
+        reply
+    }
+
+    /// The reply to a command that was too large to be read.
+    pub fn refuse_oversize(&mut self) -> Reply {
+        let mut reply = Reply::new(self.protocol);
+        let detail = format!(
+            "Protocol error: too large; a command may have {MAX_WORDS} words and {MAX_REQUEST_BYTES} bytes, and a value {MAX_VALUE_BYTES}"
+        );
+        self.reject(Rejection::TooLarge, "ERR", &detail, &mut reply);
+        self.transaction = self.transaction.take().map(|_| Transaction::doomed());
         reply
     }
 

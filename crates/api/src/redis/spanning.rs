@@ -13,7 +13,7 @@ use cartwheel_protocol::{Found, is_expiry_field};
 use cartwheel_ring::Key;
 use futures_util::future::join_all;
 
-use super::attempt::{Attempt, Halt, Ran};
+use super::attempt::{Attempt, Halt, MAX_REPLY_BYTES, Ran};
 use super::errors::is_unconfirmed;
 use super::execution::Execution;
 use super::freshness::Freshness;
@@ -30,8 +30,8 @@ use crate::store::Failure;
 
 /// The most keys that a transaction may name, and that a connection may watch.
 pub const MAX_KEYS: usize = 16;
-/// The most that is kept of the replies of each of several keys. It is reserved before the rehearsal.
-pub const MAX_PART_BYTES: usize = 256 << 10;
+/// What is first reserved for the replies of each of several keys, before the rehearsal.
+pub const PART_BYTES: usize = 256 << 10;
 
 pub enum Spanning {
     Watch(Vec<Watched>),
@@ -58,6 +58,8 @@ struct Part {
     is_inexact: bool,
     round: Round,
     reply: Vec<u8>,
+    /// The most that its reply may have.
+    reply_room: usize,
 }
 
 /// When a part is written. In this order, what is moved from one key to another is not lost if the other is refused.
@@ -191,6 +193,7 @@ impl Exec {
                 is_inexact: false,
                 round: Round::Gains,
                 reply: Vec::new(),
+                reply_room: PART_BYTES,
             })
         };
         self.parts.drain(..).enumerate().map(part).collect()
@@ -204,7 +207,6 @@ async fn apply_several(
     watching: Option<Freshness>,
     permit: &mut MemoryPermit,
 ) -> Result<(), Failure> {
-    let for_replies = parts.iter().filter(|it| it.shows_contents()).count() * MAX_PART_BYTES;
     let mut room = Room {
         permit,
         for_changes: 0,
@@ -212,7 +214,7 @@ async fn apply_several(
     };
     loop {
         room.permit.resize(0);
-        let bytes = for_replies + room.for_changes;
+        let bytes = memory_for_replies(parts) + room.for_changes;
         *room.permit = execution.reserve_in(Pool::Transactions, bytes).await;
         let mut holds = match watching {
             Some(freshness) => {
@@ -235,7 +237,13 @@ async fn apply_several(
         if !std::mem::take(&mut room.was_short) {
             return outcome;
         }
+        parts.iter_mut().for_each(|it| it.reply = Vec::new());
     }
+}
+
+fn memory_for_replies(parts: &[Part]) -> usize {
+    let may_be_long = |it: &&Part| it.shows_contents() || it.reply_room > PART_BYTES;
+    (parts.iter().filter(may_be_long).map(|it| it.reply_room)).sum()
 }
 
 /// What the rehearsed changes need beyond the memory of their reads.
@@ -252,7 +260,7 @@ struct Room<'a> {
     permit: &'a mut MemoryPermit,
     /// How much of it is for those.
     for_changes: usize,
-    /// The rehearsal has found that too little, and has raised it. Nothing is written.
+    /// The rehearsal has found that too little, or the room for some reply, and has raised it. Nothing is written.
     was_short: bool,
 }
 
@@ -309,7 +317,19 @@ async fn rehearse_all(
     room: &mut Room<'_>,
 ) -> Result<(), Failure> {
     let rehearsals = join_all(parts.iter_mut().map(|it| it.rehearse(execution, holds)));
-    rehearsals.await.into_iter().collect::<Result<(), _>>()?;
+    let (outcomes, mut is_short) = (rehearsals.await, false);
+    for ((part, outcome), found) in parts.iter_mut().zip(outcomes).zip(&holds.found) {
+        match outcome {
+            Err(Failure::ReadsTooMuch) => {
+                (part.reply_room, is_short) = (2 * part.reply_room.max(found.bytes()), true)
+            }
+            outcome => outcome?,
+        }
+    }
+    if is_short {
+        room.was_short = memory_for_replies(parts) <= MAX_REPLY_BYTES;
+        return Err(Failure::ReadsTooMuch);
+    }
     let needed = memory_for_changes(parts, holds);
     if needed > room.for_changes {
         (room.for_changes, room.was_short) = (with_room_to_grow(needed), true);
@@ -385,7 +405,9 @@ impl Part {
     }
 
     fn attempt<'a>(&'a self, execution: Execution<'a>) -> Attempt<'a> {
-        Attempt::of(execution, &self.key, &self.job).guarded_by(self.guard.as_ref())
+        Attempt::of(execution, &self.key, &self.job)
+            .guarded_by(self.guard.as_ref())
+            .with_reply_room(self.reply_room)
     }
 
     async fn rehearse(

@@ -323,10 +323,30 @@ fn over_the_redis_protocol() -> Result<()> {
             "{words}"
         );
     }
-    assert_has(
-        last_words(address, frame([&b"OBJ.PUT"[..], b"k", &vec![0; 20 << 20]]))?,
-        "too large",
-    );
+    // If one that is only too large ended the connection, a stock client would send its whole pipeline again.
+    for large in [
+        frame([&b"OBJ.PUT"[..], b"k", &vec![0; 20 << 20]]),
+        frame([&b"DEL"[..]].into_iter().chain([&b"k"[..]; 17_000])),
+    ] {
+        let twice = [
+            &large[..],
+            b"MULTI\r\nDEL k\r\n",
+            &large,
+            b"EXEC\r\nQUIT\r\n",
+        ]
+        .concat();
+        let words = last_words(address, twice)?;
+        let due = [
+            "too large",
+            "+OK",
+            "+QUEUED",
+            "too large",
+            "-EXECABORT",
+            "+OK",
+        ];
+        assert_eq!(words.lines().count(), due.len(), "{words}");
+        (words.lines().zip(due)).for_each(|(line, due)| assert_has(line, due));
+    }
     assert_has(
         last_words(address, "POST / HTTP/1.1\r\nHost: x\r\n\r\nDEL k\r\n")?,
         "--http-addr",

@@ -232,3 +232,22 @@ fn a_transaction_that_watches_nothing_is_saved_in_a_cut_off_data_center() -> Res
     assert!(has_mug(&mut redis, "{t}to")? && !has_mug(&mut redis, "{t}from")?);
     Ok(())
 }
+
+#[test]
+fn a_move_is_not_split_by_client_kill() -> Result<()> {
+    let (cluster, mut reader) = slowed_by(100)?;
+    let mut operator = redis(&cluster)?;
+    for key in 0..10 {
+        let [from, to] = ["from", "to"].map(|it| format!("{{t}}{it}{key}"));
+        reader.call(&format!("CART.ADD {from} mug 1 W 3"))?;
+        let mut mover = begin_move(&cluster, &mut reader, &to, &format!("HDEL {from} mug"))?;
+        let address = mover.0.get_ref().local_addr()?;
+        assert_eq!(operator.say(&format!("CLIENT KILL ADDR {address}"))?, ":1");
+        while mover.receive().is_ok() {}
+        wait_until(
+            || Ok(!has_mug(&mut reader, &from)?),
+            "the mug is in both carts",
+        )?;
+    }
+    Ok(())
+}

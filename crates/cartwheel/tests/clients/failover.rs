@@ -1,6 +1,9 @@
 //! What docs/failover.md advises, with HAProxy and redis-py.
 
 use std::net::{SocketAddr, TcpListener};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use cartwheel_harness::{Client, Cluster, Spec};
@@ -77,9 +80,8 @@ fn only_a_side_that_is_cut_off_says_that_it_cannot_read() -> Result<()> {
     )
 }
 
-#[test]
-fn haproxy_moves_shoppers_off_a_cut_off_side_unless_no_other_is_in_reach() -> Result<()> {
-    let mut cluster = six_nodes()?;
+/// Gives its addresses for Redis and HTTP too.
+fn start_haproxy(cluster: &Cluster) -> Result<(Program, [SocketAddr; 2])> {
     let free = || TcpListener::bind((cluster.node(NODE).redis_addr.ip(), 0))?.local_addr();
     let [for_redis, for_http]: [SocketAddr; 2] = [free()?, free()?];
     let mut haproxy = with_client("haproxy");
@@ -91,7 +93,13 @@ fn haproxy_moves_shoppers_off_a_cut_off_side_unless_no_other_is_in_reach() -> Re
         haproxy.env(format!("{name}_HTTP"), node.http_addr.to_string());
         haproxy.env(format!("{name}_REDIS"), node.redis_addr.to_string());
     }
-    let _haproxy = Program::start(&mut haproxy)?;
+    Ok((Program::start(&mut haproxy)?, [for_redis, for_http]))
+}
+
+#[test]
+fn haproxy_moves_shoppers_off_a_cut_off_side_unless_no_other_is_in_reach() -> Result<()> {
+    let mut cluster = six_nodes()?;
+    let (_haproxy, [for_redis, for_http]) = start_haproxy(&cluster)?;
     let is_served_in = |cluster: &mut Cluster, dc: &str, session: &str| {
         cluster.wait_for("HAProxy to choose", |_| {
             let node = Client::new(for_http).get("/v1/admin/overview")?.json()?["node"].to_string();
@@ -139,4 +147,68 @@ fn redis_py_moves_shoppers_off_a_cut_off_side_unless_no_other_is_in_reach() -> R
     kill_all_but_the_west(&mut cluster)?;
     gets(&mut cluster, "CART.GET cart:ada", "[1, ")?;
     gets(&mut cluster, "HGET cart:ada mug", "1")
+}
+
+/// A stock client sends a command again if its connection closes before the reply.
+#[test]
+fn a_planned_restart_behind_haproxy_cuts_off_no_reply() -> Result<()> {
+    let mut cluster = six_nodes()?;
+    cluster.slow_down(&cluster.names_in("west"), Duration::from_millis(20))?;
+    let (_haproxy, [for_redis, _]) = start_haproxy(&cluster)?;
+    cluster.wait_for("HAProxy to serve", |_| {
+        Redis::connect(for_redis)?.call("PING")
+    })?;
+    let is_over = &AtomicBool::new(false);
+    let shop = |shopper: usize| {
+        let (mut client, mut answered) = (Redis::connect(for_redis)?, 0);
+        while !is_over.load(Relaxed) {
+            match client.say(&format!("HINCRBY cart{shopper} mug 1")) {
+                Ok(reply) => answered += u64::from(!reply.starts_with('-')),
+                Err(_) => client = Redis::connect(for_redis)?,
+            }
+        }
+        anyhow::Ok(answered)
+    };
+    let (restarted, answered) = std::thread::scope(|scope| {
+        let shoppers = Vec::from_iter((0..8).map(|it| scope.spawn(move || shop(it))));
+        let restarted = cluster.names_in("west").iter().try_for_each(|name| {
+            cluster.stop(name)?;
+            cluster.restart(name)?;
+            cluster.settle()
+        });
+        is_over.store(true, Relaxed);
+        (
+            restarted,
+            Vec::from_iter(shoppers.into_iter().map(|it| it.join().unwrap())),
+        )
+    });
+    restarted?;
+    for (shopper, answered) in answered.into_iter().enumerate() {
+        let mugs = redis(&cluster)?.say(&format!("HGET cart{shopper} mug"))?;
+        assert_eq!(mugs, answered?.to_string());
+    }
+    Ok(())
+}
+
+/// The west has restarted, and gets no vote without the east. It still reaches two owners of every key.
+#[test]
+fn a_side_whose_owners_are_in_reach_and_cannot_vote_says_that_it_cannot_read() -> Result<()> {
+    let mut cluster = six_nodes()?;
+    let [east, west] = ["east", "west"].map(|it| cluster.names_in(it));
+    cluster.kill_all(&[&east[..], &west[..]].concat())?;
+    cluster.restart_all(&west)?;
+    wait_for_health(&mut cluster, &[("west-1", 503), ("west-2", 503)])?;
+    // A node that has just started may also say so until it has heard from the others.
+    cluster.wait_for("the owners to be in reach", |cluster| {
+        ensure!(
+            cluster
+                .client("west-1")
+                .metric("cartwheel_unreachable_members", &[])?
+                == 2.0
+        );
+        Ok(())
+    })?;
+    wait_for_health(&mut cluster, &[("west-1", 503), ("west-2", 503)])?;
+    cluster.restart_all(&east)?;
+    wait_for_health(&mut cluster, &[("west-1", 200), ("west-2", 200)])
 }

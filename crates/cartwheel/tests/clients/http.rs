@@ -229,6 +229,8 @@ fn plain_requests_get_the_same_answers_before_and_after_one_that_is_not() -> Res
     assert_eq!(answers[..4], answers[5..9]);
     assert_has(&answers[1], r#"{"items":{"mug":1}"#);
     assert_has(&answers[2], "422 ");
+    // Otherwise a cache in front may show a cart that has been sold.
+    (answers.iter()).for_each(|it| assert_has(it, "cache-control: no-store"));
     Ok(())
 }
 

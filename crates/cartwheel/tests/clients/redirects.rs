@@ -70,6 +70,37 @@ fn commands_that_are_not_awaited_keep_their_order_only_on_one_connection() -> Re
     Ok(())
 }
 
+/// A proxy is announced ever more seldom. This one is not announced again.
+#[test]
+fn a_node_that_restarts_learns_of_a_proxy_from_its_neighbour() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
+    let knows = |cluster: &Cluster, node| {
+        let info = Redis::connect(cluster.node(node).redis_addr)?.say("INFO server")?;
+        anyhow::Ok(info.contains("proxies:1"))
+    };
+    for _ in 0..crate::MOST_SET_UPS {
+        cluster.kill(NODE)?;
+        let mut discovery = Redis::connect(cluster_port(&cluster, "east-2"))?;
+        discovery.call("CLUSTER SLOTS")?;
+        cluster.wait_for("the proxy to be noticed", |it| {
+            ensure!(knows(it, "east-2")?);
+            Ok(())
+        })?;
+        cluster.restart(NODE)?;
+        // On a slow machine the proxy may be forgotten first.
+        while knows(&cluster, "east-2")? {
+            if knows(&cluster, NODE)? {
+                return Ok(());
+            }
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+    anyhow::bail!("the node never heard of the proxy")
+}
+
 /// Envoy passes `MOVED` on, and fetches the map only every five seconds, from any one node.
 #[test]
 fn a_proxy_gets_no_moved_and_a_stopping_node_serves_it_until_its_next_map() -> Result<()> {

@@ -114,6 +114,46 @@ fn a_node_that_stops_answers_the_commands_that_still_wait_for_their_turns() -> R
     Ok(())
 }
 
+/// They are on different keys, and so wait for no turn. But only a few at a time have the memory for what they show.
+#[test]
+fn a_node_that_stops_answers_the_transactions_that_still_wait_for_memory() -> Result<()> {
+    const MOVES: usize = 150;
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 1,
+        node_args: vec!["--client-buffer-mib=32".into()],
+        ..Spec::new(BINARY)
+    })?;
+    cluster.slow_down(&[NODE], Duration::from_millis(100))?;
+    let each = |client: usize, text: &str| {
+        Vec::from_iter((0..MOVES).map(|it| text.replace("KEY", &format!("{{{client}-{it}}}"))))
+    };
+    let moves = "MULTI\r\nHINCRBY KEYto mug 1\r\nHGETALL KEYfrom\r\nHGETALL KEYto\r\nEXEC\r\n";
+    let mut clients = Vec::new();
+    for number in 0..4 {
+        let mut client = redis(&cluster)?;
+        client.call("PING")?;
+        client.send(each(number, moves).concat().as_bytes())?;
+        clients.push(client);
+    }
+    tell_to_stop(&cluster)?;
+    let mut west = Redis::connect(cluster.node("west-1").redis_addr)?;
+    for (number, client) in clients.iter_mut().enumerate() {
+        let replies = Vec::from_iter(std::iter::from_fn(|| client.receive().ok()));
+        assert_eq!(replies.len(), 5 * MOVES);
+        let mugs = west.pipeline(&each(number, "HEXISTS KEYto mug"))?;
+        for (replies, mug) in replies.chunks(5).zip(mugs) {
+            let has_run = mug.to_string() == ":1";
+            let due = if has_run {
+                "[:1 "
+            } else {
+                "-UNAVAILABLE this node is stopping"
+            };
+            assert_has(&replies[4], due);
+        }
+    }
+    Ok(())
+}
+
 #[test]
 fn a_node_that_leaves_closes_a_connection_between_its_pipelines() -> Result<()> {
     let mut cluster = Cluster::start(Spec {

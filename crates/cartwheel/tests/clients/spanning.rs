@@ -597,3 +597,46 @@ fn a_rename_takes_an_add_with_its_expires_in_or_not_at_all() -> Result<()> {
     }
     Ok(())
 }
+
+/// Each holds its keys for a tenth of a second, and all have one slot.
+#[test]
+fn renames_wait_for_their_gates_however_long_the_line_is() -> Result<()> {
+    const RENAMES: usize = 60;
+    let (mut cluster, [home, entry]) = home_and_entry()?;
+    let mut client = Redis::connect(cluster.node(entry).redis_addr)?;
+    let fills = (0..RENAMES).map(|it| format!("CART.ADD {{t}}{it} mug 1 W 3"));
+    client.pipeline(&Vec::from_iter(fills))?;
+    cluster.slow_down(&cluster.names_in("east"), Duration::from_millis(20))?;
+    cluster.kill(home)?;
+    let mut clients = Vec::new();
+    for number in 0..RENAMES {
+        let mut client = Redis::connect(cluster.node(entry).redis_addr)?;
+        client.send(format!("RENAME {{t}}{number} {{t}}all\r\n").as_bytes())?;
+        clients.push(client);
+    }
+    for mut client in clients {
+        assert_eq!(client.receive()?.to_string(), "+OK");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_transaction_on_two_keys_shows_a_large_cart() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut client = redis(&cluster)?;
+    for watch in ["PING", "WATCH {t}cart"] {
+        let fill = (0..20).map(|it| format!("HSET {{t}}cart {it} {}", "x".repeat(50_000)));
+        client.pipeline(&Vec::from_iter(fill))?;
+        client.pipeline(&[
+            watch,
+            "MULTI",
+            "HGETALL {t}cart",
+            "DEL {t}cart",
+            "INCR {t}orders",
+        ])?;
+        assert_eq!(client.call("EXEC")?.parts()[0].parts().len(), 40);
+        assert_eq!(client.say("EXISTS {t}cart")?, ":0");
+    }
+    assert_eq!(client.say("GET {t}orders")?, "2");
+    Ok(())
+}

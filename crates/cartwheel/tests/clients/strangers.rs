@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use cartwheel_harness::{Cluster, wait_for};
 
 use crate::security::{Guarded, new_token, wait_until_it_answers};
-use crate::{NODE, PATIENCE, assert_has, connect, last_words, redis};
+use crate::{NODE, PATIENCE, assert_has, connect, last_words, redis, three_nodes};
 
 const HEALTH_CHECK: &[u8] = b"GET /health/ready HTTP/1.1\r\nhost: localhost\r\n\r\n";
 
@@ -168,5 +168,26 @@ fn silent_connections_to_the_peer_port_leave_descriptors_for_the_disk_and_for_cl
     cluster.client(NODE).add("ada", "mug", 1)?.json()?;
     let log = std::fs::read_to_string(cluster.dir().join("beside.log"))?;
     assert!(!log.contains("Too many open files"), "{log}");
+    Ok(())
+}
+
+/// Kubernetes stops a pod as soon as its hook ends, with or without an answer.
+#[test]
+fn a_stop_hook_outlasts_the_timeout_for_strangers() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    new_token(&cluster.dir().join("tokens"), "admin")?;
+    cluster.kill_all(&[NODE, "west-1"])?;
+    let Guarded { cluster, .. } =
+        &mut Guarded::start(cluster, &["--tokens-file=tokens", "--client-timeout=1"])?;
+    let mut hook = connect(cluster.node(NODE).http_addr)?;
+    hook.write_all(b"GET /health/stoppable?wait=true HTTP/1.1\r\nhost: localhost\r\n\r\n")?;
+    // Two of these take longer than any one stranger's time.
+    for _ in 0..2 {
+        assert!(is_closed(&connect(cluster.node(NODE).http_addr)?));
+    }
+    cluster.restart("west-1")?;
+    let mut answer = String::new();
+    hook.read_to_string(&mut answer)?;
+    assert_has(answer, "HTTP/1.1 200 ");
     Ok(())
 }
