@@ -441,3 +441,23 @@ fn a_reader_can_follow_one_prefix_and_tell_a_checkout_from_an_emptied_cart() -> 
         Ok(())
     })
 }
+
+/// A checkout leaves its lines in the row twice, for five minutes.
+#[test]
+fn a_cart_that_is_too_large_for_a_batch_does_not_stop_the_feed() -> Result<()> {
+    let mut cluster = one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    let mut reader = Reader::begin(&mut cluster, "")?;
+    for order in 0..3 {
+        for line in 0..6 {
+            let set = format!("HSET large {order}-{line} {}", "x".repeat(1 << 20));
+            assert_eq!(redis.say(&set)?, ":1");
+        }
+        assert_has(redis.say(&format!("CART.TAKE large ID {order}"))?, "[:0");
+    }
+    for cart in ["large", "small"] {
+        redis.call(&format!("HSET {cart} mug 1"))?;
+    }
+    let wanted = json!({"large": ["write", {"mug": 1}], "small": ["write", {"mug": 1}]});
+    reader.follow(&mut cluster, NODE, &wanted)
+}

@@ -22,6 +22,8 @@
 //! A **strict** attempt that cannot reach a majority fails instead, and a retry settles it. It cedes every line that another answer has,
 //! so any other request that gets one of its lines is degraded, and it need not be.
 //!
+//! A bid spells its lines out. So where that is much, a checkout does not bid beside another that is making progress, but waits for its answer.
+//!
 //! A checkout that it waits for in vain may have died, so it finishes that one.
 //! A merge that has stopped halfway may have given the lines to the other cart. So a checkout first finishes it.
 
@@ -29,18 +31,22 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cartwheel_causal::{
-    Ballot, Change, Field, KeyType, Row, Selection, Standing, Taking, Timestamp, details_of,
+    Ballot, Change, Field, KeyType, Rival, Row, Selection, Standing, Taking, Timestamp, details_of,
     makes_a_key,
 };
 
 use super::holds::Holds;
 use super::merge::{self, Inexact, Merge, majority};
 use super::take::time_of;
+use crate::store::ORDINARY_ROW_BYTES;
 use crate::{Edit, Evidence, Found, InTurn, Level, Read, Refusal, Reply, Request, Saved, Write};
 
 /// How long a checkout waits for a rival or another attempt, which may have stopped for good, and how long between its reads.
 const PATIENCE: Duration = Duration::from_millis(750);
 const PAUSE: Duration = Duration::from_millis(20);
+/// Both are longer by this much for each byte of a large cart, of which every step of the rival and every read takes longer.
+const PATIENCE_PER_BYTE: Duration = Duration::from_nanos(1000);
+const PAUSE_PER_BYTE: Duration = Duration::from_nanos(100);
 /// Each round leaves a record. After so many, an attempt goes on as if it had no majority. A strict one counts only those since it began.
 const MOST_ROUNDS: u8 = 32;
 /// A bid and a verdict, both again if one of the rival's own attempts comes between, and an answer.
@@ -125,13 +131,14 @@ struct Patience {
 }
 
 impl Patience {
-    /// Pauses, unless it has run out.
-    async fn lasts(&mut self, door: &impl Door) -> bool {
+    /// Pauses, unless it has run out. The cart's row has so many `bytes`.
+    async fn lasts(&mut self, door: &impl Door, bytes: usize) -> bool {
+        let excess = u32::try_from(bytes.saturating_sub(ORDINARY_ROW_BYTES)).unwrap_or(u32::MAX);
         let now = door.timestamp();
         let waited = now.0.abs_diff(self.since.get_or_insert(now).0);
-        self.has_run_out = Duration::from_millis(waited) >= PATIENCE;
+        self.has_run_out = Duration::from_millis(waited) >= PATIENCE + PATIENCE_PER_BYTE * excess;
         if !self.has_run_out {
-            door.pause(PAUSE).await;
+            door.pause(PAUSE + PAUSE_PER_BYTE * excess).await;
         }
         !self.has_run_out
     }
@@ -144,6 +151,31 @@ impl Patience {
                 ..Self::default()
             };
         }
+    }
+}
+
+/// A wait for other checkouts, before a bid.
+#[derive(Default)]
+struct Queueing {
+    patience: Patience,
+    /// Of all the cart's records, when it began.
+    taken_bytes: usize,
+}
+
+impl Queueing {
+    /// Whether a bid for `lines` is to wait. Each new record starts the wait again, so those who wait in vain bid one at a time.
+    fn is_due(&mut self, cart: &Row, request: &[u8; 16], lines: &Row) -> bool {
+        let taken_bytes = cart.taken_bytes();
+        if std::mem::replace(&mut self.taken_bytes, taken_bytes) != taken_bytes {
+            self.patience = Patience::default();
+        }
+        let is_in_the_way = |it: &Rival| {
+            !it.has_answer && lines.live_spans().any(|span| it.held.has_seen_any(span))
+        };
+        !self.patience.has_run_out
+            && taken_bytes + lines.cart_bytes_at_most() > ORDINARY_ROW_BYTES
+            && Taking::lead(cart, request).is_none()
+            && Taking::rivals(cart, request).iter().any(is_in_the_way)
     }
 }
 
@@ -194,6 +226,7 @@ impl Checkout {
         let (mut times_overtaken, mut patience) = (0, Patience::default());
         // Whether the merges that it has finished, if it has come to that, took all their lines.
         let mut have_merges_ended = None;
+        let mut queueing = Queueing::default();
         loop {
             let (mut found, permit) = cart;
             let is_gone = door.confirm_client(key, &found.decoded).await.err();
@@ -226,7 +259,14 @@ impl Checkout {
                 true if is_moving && !stopped.is_empty() => Some(Inexact::BeingMerged.into()),
                 _ => None,
             });
-            if failure.is_some() || (have_merges_ended.is_none() && meets(found.decoded.claimed()))
+            let awaits_a_merge = have_merges_ended.is_none() && meets(found.decoded.claimed());
+            let (lines, mut records) = match decided {
+                Some(it) => (it.lines, vec![it.records]),
+                None => (self.lines_in(&found.decoded), Vec::new()),
+            };
+            if failure.is_some()
+                || awaits_a_merge
+                || (!is_retry && queueing.is_due(stored, &self.request, &lines))
             {
                 if times_overtaken > 0 {
                     let pass = Write::of(key.clone(), Edit::Cart(Vec::new()));
@@ -235,10 +275,13 @@ impl Checkout {
                 } else {
                     drop(turn);
                 }
-                drop((found, decided, permit));
+                let bytes = found.bytes();
+                drop((found, lines, records, permit));
                 if let Some(failure) = failure {
                     return Err(failure);
-                } else if !patience.lasts(door).await {
+                } else if !awaits_a_merge {
+                    queueing.patience.lasts(door, bytes).await;
+                } else if !patience.lasts(door, bytes).await {
                     let outcome = Merge::finish(door, key, stopped, strict, job).await;
                     have_merges_ended = Some(matches!(outcome, Ok(true)));
                 }
@@ -247,10 +290,6 @@ impl Checkout {
             }
             let is_in_doubt = !strict && (have_merges_ended == Some(false) || is_moving);
             let now = time_of(&found, door.timestamp());
-            let (lines, mut records) = match decided {
-                Some(it) => (it.lines, vec![it.records]),
-                None => (self.lines_in(&found.decoded), Vec::new()),
-            };
             let write = if bids {
                 let bid = Ballot {
                     is_in_doubt,
@@ -334,9 +373,10 @@ impl Checkout {
             };
             match step {
                 Step::Wait(rivals) => {
+                    let bytes = found.bytes();
                     drop((found, standing, permit));
                     progress.holds.release(door).await;
-                    if !patience.lasts(door).await {
+                    if !patience.lasts(door, bytes).await {
                         for request in rivals {
                             _ = self.finish(door, request, progress.attempt).await;
                         }

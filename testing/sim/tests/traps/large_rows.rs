@@ -1,12 +1,15 @@
 //! Short requests that could cost a node far more than their own size.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
-use cartwheel_causal::{Actor, Census, Change, Row, Span};
+use cartwheel_causal::{Actor, Census, Change, Row, Span, details_of};
+use cartwheel_protocol::errands::checkout::Checkout;
 use cartwheel_protocol::{Edit, Read, Reply, Request, Write};
 use cartwheel_sim::{Cluster, Host, cart, seconds};
 
 use crate::looks::add;
+use crate::merge_races::{Door, Errand};
 use crate::merges::{read, write};
 use crate::three;
 
@@ -101,4 +104,27 @@ fn a_read_that_waits_for_a_token_merges_its_copies_once() {
     let decodes = Census::take().decodes;
     assert!(cluster.take_unrecorded().is_none(), "a read has not waited");
     assert!(decodes < READS, "{decodes} decodes");
+}
+
+#[test]
+fn checkouts_of_a_large_cart_wait_for_the_first_and_do_not_each_copy_it() {
+    let (mut cluster, hosts) = three();
+    let (field, value) = (details_of(b"mug"), vec![b'x'; 500_000].into());
+    for change in [add(b"mug"), Change::Set { field, value }] {
+        write(&mut cluster, hosts[0], writing(0, change, None));
+    }
+    let checkouts = [1, 2, 3, 4, 5, 6].map(|it| Checkout::of_all(Read::of(cart("0")), [it; 16]));
+    let shared = &RefCell::new(&mut cluster);
+    let doors = [0, 1, 2, 0, 1, 2].map(|it| Door::new(shared, hosts[it]));
+    let mut errands = Vec::new();
+    for ((checkout, door), random) in checkouts.iter().zip(&doors).zip(1..) {
+        let mut errand = Errand::new(checkout.run(door, random));
+        errand.advance(2);
+        errands.push(errand);
+    }
+    let taken = errands.into_iter().map(|it| it.finish().unwrap().found);
+    let mugs = Vec::from_iter(taken.map(|it| (it.decoded.quantity(b"mug"), it.degraded)));
+    assert_eq!(mugs, [1, 0, 0, 0, 0, 0].map(|it| (it, false)));
+    let kept = cluster.row_on_disk(hosts[0], &cart("0")).taken_bytes();
+    assert!(kept < 600_000, "the checkouts have left {kept} bytes");
 }

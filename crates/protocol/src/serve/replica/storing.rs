@@ -18,8 +18,6 @@ use crate::store::StoreUnavailable;
 /// A copy with more gaps than writes in flight explain is missing a share of a hot key's writes, as a stand-in's
 /// does, and each gap costs it a run. Burials likewise wait for dots that an owner has.
 const MAX_GAPS: usize = 24;
-/// A larger delta leaves the last of the write buffer to smaller ones.
-const BULK_BYTES: usize = 64 << 10;
 
 /// Loads that have been merged, and for which one word will do.
 struct Merged {
@@ -145,9 +143,7 @@ impl Replica {
             checks,
         } = &*load.delta;
         let key = &parcel.key;
-        if !turn.store.has_room()
-            || (parcel.bytes() > BULK_BYTES && !turn.store.has_room_for_bulk())
-        {
+        if !turn.store.has_room_to_merge(key, parcel.bytes()) {
             return Err(StoreUnavailable);
         }
         let Some(row) = load.delta.row() else {
