@@ -392,12 +392,19 @@ impl<'a> Timeline<'a> {
             running if running.is_empty() => deadlines.without(&deadlines.dead()),
             running => Row::killing(deadlines.live_spans()).without(&running),
         };
-        Row::merge_all(&mut [
+        let shown = Row::merge_all(&mut [
             self.row.superseding_each(&self.hidden),
             idle.superseded_in(IDLE),
             Row::killing(past.unwrap_or_default()).superseded_in(PAST),
             Row::killing(forgotten.unwrap_or_default()),
-        ])
+        ]);
+        // Hiding a twin ends the other too, which no copy may have. A checkout would wait for that if its context named it.
+        let absent = Row::killing(self.row.aliased_spans()).without(&self.row);
+        match absent.is_empty() {
+            true => shown,
+            false => (shown.before(&absent).stamped_as_in(&shown))
+                .with_receipts(shown.receipts().clone()),
+        }
     }
 
     /// A blank deadline, if a write has no other kind to replace.

@@ -1,6 +1,6 @@
 //! Attempts at one keyed write with a lifetime, each of which added a pen and gave a deadline.
 
-use cartwheel_causal::{Lane, Row, Sign, Span, Timestamp};
+use cartwheel_causal::{Context, Lane, Row, Selection, Sign, Span, Timestamp};
 
 use super::Deadline;
 use super::tests::{add_line, assign, expire, items, write};
@@ -63,4 +63,23 @@ fn so_does_one_that_a_checkout_has_made_void() {
         .merge(&emptied)
         .merge(&signs);
     assert_eq!(items(&row, 30), ["pen"], "a renewal did not hold");
+}
+
+#[test]
+fn an_expired_cart_shows_no_twin_that_its_row_lacks() {
+    let cart = add_line(&Row::default(), 1, "mug");
+    let own = cart.live_spans().next().unwrap();
+    let twin = Span {
+        lane: Lane(1 << 40),
+        ..own
+    };
+    let cart = cart.merge(&Row::aliasing(&[&[own], &[twin]]));
+    let cart = add_line(&expire(&cart, 2, 10), 11, "pen");
+    assert_eq!(items(&cart, 12), ["pen"]);
+    let shown = Timeline::at(&cart, Timestamp(12)).shown();
+    let selection = Selection {
+        context: Some(Context::of(&shown)),
+        ..Selection::default()
+    };
+    assert!(selection.needs().without(&cart).is_empty());
 }
