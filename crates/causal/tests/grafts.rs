@@ -2,7 +2,7 @@
 
 mod cart;
 
-use cartwheel_causal::{Change, Row, Span, Value};
+use cartwheel_causal::{Change, Plan, Row, Span, Value};
 use proptest::prelude::*;
 
 use self::cart::{Cart, add, remove, set};
@@ -16,6 +16,17 @@ fn cart_after(changes: &[Change]) -> Cart {
         .iter()
         .for_each(|change| _ = cart.write(1, &cart.row.clone(), std::slice::from_ref(change)));
     cart
+}
+
+#[test]
+fn a_zero_that_was_lowered_adds_up_with_a_negative_number() {
+    let mut guest = cart_after(&[set("mug", 0)]);
+    let seen = guest.row.clone();
+    let lowering = seen.lowering(&Plan::default(), b"mug", 1).unwrap();
+    guest.write(1, &seen, &[lowering.change]);
+    let mut shopper = cart_after(&[set("mug", -2)]);
+    shopper.row = shopper.row.merge(&guest.row.graft(GUEST));
+    assert_eq!(shopper.mugs(), Some(Value::Number(-3)));
 }
 
 #[test]
