@@ -11,6 +11,7 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use cartwheel_causal::{ELEMENTS, Field, field_under};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::End;
 
@@ -49,22 +50,27 @@ pub(crate) fn between(left: &[u8], mut right: &[u8], random: u64) -> Field {
     }
 }
 
-/// A position that is the same for every writer, for importing a list. It is between those of pushes to the left and to the right.
-pub fn numbered_position(number: u32) -> Field {
+/// The position of an element of a list that is written whole. It is between those of pushes to the left and to the right. It is the
+/// same for every writer of that value, so a list that is written twice is one, and no other value hides it.
+pub fn numbered_position(number: u32, value: &[u8]) -> Field {
     tagged(
         field_under(ELEMENTS, &(MIDDLE + u64::from(number)).to_be_bytes()),
-        0,
+        xxh3_64(value),
     )
+}
+
+fn is_numbered(position: &[u8]) -> bool {
+    let first = numbered_position(0, &[]);
+    position.len() == first.len() && position[..5] == first[..5]
 }
 
 /// The positions for a copy of a list, given its positions and values. Two copies of one list get the same, so they merge into one.
 /// Copies of different lists share none, so no element hides another.
 pub(crate) fn for_copy(list: &[(&[u8], &[u8])]) -> Vec<Field> {
-    let untagged = tagged(Field::new(), 0);
-    if !list.iter().any(|it| it.0.ends_with(&untagged)) {
+    if !list.iter().any(|it| is_numbered(it.0)) {
         return Vec::from_iter(list.iter().map(|it| Field::from(it.0)));
     }
-    // Any imported list has those positions. This one goes to places of its own, which are still before those of pushes.
+    // Another list that was written whole may have those positions. This one goes to places of its own, which are still before those of pushes.
     let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(list);
     let places = (MIDDLE + (hash >> 8)..).take(list.len());
     Vec::from_iter(places.map(|it| tagged(field_under(ELEMENTS, &it.to_be_bytes()), hash)))
@@ -84,7 +90,7 @@ mod tests {
     fn there_is_always_room_between_two_positions_and_it_costs_about_a_bit() {
         let mut random = fastrand::Rng::with_seed(1);
         for chance_of_left in [0.0, 0.5, 1.0] {
-            let (mut left, mut right) = (numbered_position(0), numbered_position(1));
+            let (mut left, mut right) = (numbered_position(0, b"a"), numbered_position(1, b"b"));
             for _ in 0..1000 {
                 let middle = between(&left, &right, random.u64(..));
                 assert!(left < middle && middle < right && middle.len() < 200);

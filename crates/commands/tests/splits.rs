@@ -314,6 +314,22 @@ fn an_add_with_nx_moves_no_score_ahead_of_a_concurrent_one_or_behind_it() {
     }
 }
 
+fn written(node: usize, values: &[u8]) -> Row {
+    let sets = values.iter().zip(0..).map(|(value, place)| Change::Set {
+        field: numbered_position(place, &[*value]),
+        value: fields::stored_string(&[*value]),
+    });
+    write(&mut Row::default(), node, Timestamp(1), &Plan::of(sets))
+}
+
+#[test]
+fn two_lists_that_are_written_whole_hide_nothing_of_each_other() {
+    let merged = |other| elements(&written(0, &[1, 2, 3]).merge(&written(1, other))).concat();
+    assert_eq!(merged(&[1, 2, 3]), [1, 2, 3]);
+    let both = merged(&[8, 9]).into_iter().partition(|it| *it < 8);
+    assert_eq!(both, (vec![1, 2, 3], vec![8, 9]));
+}
+
 #[test]
 fn two_renames_onto_one_key_leave_both_lists_and_no_list_twice() {
     let pushed = |node, values: &[u8]| {
@@ -323,13 +339,6 @@ fn two_renames_onto_one_key_leave_both_lists_and_no_list_twice() {
         }
         row
     };
-    let imported = |node, values: &[u8]| {
-        let sets = values.iter().zip(0..).map(|(value, place)| Change::Set {
-            field: numbered_position(place),
-            value: fields::stored_string(&[*value]),
-        });
-        write(&mut Row::default(), node, Timestamp(1), &Plan::of(sets))
-    };
     let renamed = |node, source: &Row| {
         let step = Step::Become {
             image: Image::of(source),
@@ -337,7 +346,7 @@ fn two_renames_onto_one_key_leave_both_lists_and_no_list_twice() {
         };
         run(&mut Row::default(), node, 2, step)
     };
-    for make in [pushed, imported] {
+    for make in [pushed, written] {
         let (long, short) = (make(0, &[1, 2, 3]), make(1, &[9]));
         let merged = |other| elements(&renamed(0, &long).merge(&renamed(1, other))).concat();
         assert_eq!(merged(&long), [1, 2, 3]);

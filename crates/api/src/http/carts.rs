@@ -488,7 +488,8 @@ impl Fields {
             ("add_member", .., Some(value)) => adding_member(&value.check()?, self.score.as_deref()),
             ("remove_member", .., Some(value)) => Ok(Change::Remove { field: check::member(&value.check()?)? }),
             ("set_element", .., Some(value)) if let Some(position) = self.position => {
-                Ok(Change::Set { field: numbered_position(position), value: fields::stored_string(&value.check()?) })
+                let value = fields::stored_string(&value.check()?);
+                Ok(Change::Set { field: numbered_position(position, &value), value })
             }
             _ => Err(Wrong::Syntax(
                 "a change's op must be add or set (with an item and a quantity), remove (with an item), \
