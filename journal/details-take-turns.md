@@ -5,7 +5,7 @@ summary: "a removal is put in order with its data center's adds, where dates use
 
 # A removal of details takes its turn, and nothing is rescued
 
-*2027-01-09. Status: current.*
+*2027-01-09. Status: current. A unit that its replicas report now [gets a copy](details-and-the-last-unit.md).*
 
 **Decision.** A removal that may take a line's details is worked out from its look, in its turn at the key's home. A unit that it could not see has only the details that were sent with it. The dates of details and their rescue are deleted.
 

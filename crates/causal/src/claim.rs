@@ -34,7 +34,10 @@ use crate::graft::derived_actor;
 use crate::labels::Kind;
 use crate::moves::{Moves, among, meet};
 use crate::row::{DEAD, Run};
-use crate::{Actor, Assignment, Dot, Line, Row, Span, Terms, Timestamp, is_item, item_detailed_by};
+use crate::{
+    Actor, Assignment, Dot, Line, Row, Span, Terms, Timestamp, details_of, is_item,
+    item_detailed_by,
+};
 
 /// The reserved field whose values are the claims.
 pub(crate) const CLAIMS: &[u8] = &[0xFD];
@@ -322,7 +325,13 @@ impl Attempt {
     /// The live lines and details. After a merge with the same key has finished, or to finish another's, only those that are half moved.
     fn wanted(&self, guest: &Row, ours: &[&Entry]) -> Row {
         let unwanted = guest.and_twins(&self.known_ended.merge(&self.held_back));
-        let lines = live_lines(guest, &self.terms).before(&unwanted);
+        let all = live_lines(guest, &self.terms);
+        let lines = all.before(&unwanted);
+        // What has replaced a line out of reach still needs its details.
+        let ended = all.fields_under(&[]).filter(|it| !lines.has_line(it));
+        let details = Vec::from_iter(ended.map(details_of));
+        let details = lines.only_fields(details.iter().map(|it| &it[..]));
+        let lines = lines.before(&Row::killing(details.live_spans()));
         let has_finished = self.receipt.is_some() && guest.covers(&Row::killing(self.receipt));
         if !has_finished && self.finishes.is_none() {
             return lines;
@@ -470,12 +479,15 @@ fn is_movable(field: &[u8]) -> bool {
     is_item(field) || item_detailed_by(field).is_some()
 }
 
-/// The live dots that a merge would move, and the aliases.
+/// The live dots that a merge would move, the aliases, and what keeps details waiting.
 fn live_lines(guest: &Row, terms: &Terms) -> Row {
+    let awaited = guest.awaited_by_details();
     let lines = guest.rewrite(|run| {
         let label = guest.labels.get(run.state)?;
-        (label.kind != Kind::Superseded && is_movable(label.field) && terms.include(label.field))
-            .then_some(run)
+        let is_awaited =
+            || awaited.within(run.span).next().is_some() && guest.has_line(label.field);
+        let is_kept = label.kind != Kind::Superseded || is_awaited();
+        (is_kept && is_movable(label.field) && terms.include(label.field)).then_some(run)
     });
     Row {
         aliases: guest.aliases.clone(),

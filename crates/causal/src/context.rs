@@ -88,7 +88,7 @@ impl Context {
             let state = renumbered.get(state as usize).copied().unwrap_or(DEAD);
             let is_trace = state == DEAD
                 && (span.lane.holds_traces()
-                    || [Lane::LAST_PLACE, Lane::SEQUENCE_BEGINS].contains(&span.lane));
+                    || (Lane::LAST_PLACE..=Lane::NOTED_ENDS).contains(&span.lane));
             (!is_trace).then_some(Run { span, state })
         });
         // A busy line's runs mostly join.

@@ -1,6 +1,7 @@
 //! Dead dots that tell a deadline what it may have missed. Like [shadows](crate::emptied), they have their dots' counters in lanes
 //! that no actor has, and run from the start of the lane. So any number of them cost one run of each kind for each lane.
 
+use crate::moves::among;
 use crate::{Actor, Lane, Row, Span};
 
 /// Shadows have the lanes before this one. From here on, each of an actor's lanes has a pair.
@@ -47,14 +48,26 @@ impl Sign {
         spans.filter(move |it| Self::in_lane(it.lane) == Some(self))
     }
 
-    /// The runs of `signs` that are only on dots that were `seen`, and on none that are `barred`.
+    /// Those that a row has, but for the parts that only cover a gap in its dots. A sign comes with the dot that it is for.
+    pub fn in_force(self, row: &Row) -> Row {
+        let last = |it: Span| Span {
+            start: it.end - 1,
+            ..it
+        };
+        let seen = self.exactly_on(row).chain(self.spans_in(row).map(last));
+        among(&self.all_in(row), &Row::of_dead(&seen.collect()))
+    }
+
+    /// The parts of `signs` that are on dots that were `seen`, of the runs that are on none that are `barred`.
     pub fn only_on(self, signs: &Row, seen: &Row, barred: &Row) -> Row {
         if signs.is_empty() {
             return Row::default();
         }
         let [seen, barred] = [seen, barred].map(|it| Row::of_dead(&self.exactly_on(it).collect()));
-        let allowed = seen.without(&barred);
-        Row::killing((signs.spans()).filter(|it| allowed.covers(&Row::killing([*it]))))
+        among(
+            &Row::killing(signs.spans().filter(|it| !barred.has_seen_any(*it))),
+            &seen,
+        )
     }
 }
 
@@ -79,11 +92,14 @@ mod tests {
     }
 
     #[test]
-    fn a_run_is_left_out_for_one_dot_that_is_unseen_or_barred() {
+    fn a_sign_is_left_out_on_unseen_dots_and_its_whole_run_for_a_barred_one() {
         let (flag, none) = (Sign::Flag.on(&dots(0, 3, 4)), Row::default());
         let left = |seen: Row, barred: &Row| Sign::Flag.only_on(&flag, &seen, barred);
         assert_eq!(left(dots(0, 0, 5), &dots(0, 4, 5)), flag);
-        assert_eq!(left(dots(0, 1, 5), &none), none);
+        assert_eq!(
+            left(dots(0, 1, 5), &none),
+            flag.without(&Sign::Flag.on(&dots(0, 0, 1)))
+        );
         assert_eq!(left(dots(0, 0, 5), &dots(0, 1, 2)), none);
     }
 }

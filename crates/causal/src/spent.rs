@@ -23,7 +23,8 @@ impl Row {
 
     /// What sets have superseded of the issuers that have nothing live, as dead. Every owner must have this row on disk.
     ///
-    /// It is empty while anything may ask how a dot has ended: a merge of carts, or a lowering of disk format 4.
+    /// It is empty while anything may ask how a dot has ended: a merge of carts, or a lowering of disk format 4. Details that are
+    /// spared, or that wait, ask that only of the units which they name.
     #[must_use]
     pub fn long_superseded(&self) -> Self {
         let is_old_lowering = |kind| matches!(kind, Kind::Account | Kind::BareTickets);
@@ -42,7 +43,14 @@ impl Row {
                 && self.has_line(label.field))
             .then_some(Run { state: DEAD, ..run })
         });
-        ended.if_many()
+        match self.labels.may_have_standbys_or_reprieves() {
+            true => ended
+                .without(&Self::of_dead(
+                    &self.awaited_by_reprieves().or(&self.awaited_by_details()),
+                ))
+                .if_many(),
+            false => ended.if_many(),
+        }
     }
 
     /// Those of these dead dots that are worth adding to a context which has `seen` those. Many are so only if they may close its gaps.

@@ -3,15 +3,17 @@
 //! A merge cannot leave a value out because its read showed her own: that may have been removed, or may expire, out of the read's
 //! sight. So it always sends the value, which shows only while its field has no other, and while none of the units or values
 //! that the merge read in that line is live. Of several standbys only the one with the lowest turn can show.
+//! Details also wait for a `set` that has replaced those, since it leaves a line's details as they were.
 //!
 //! Its label has the turn with its bits flipped, so that of two copies the earlier is kept, and those **rivals** as a row of dead dots.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::dots::Dots;
 use crate::labels::{Kind, Label};
 use crate::row::{Stage, State};
-use crate::{Row, Span};
+use crate::{Row, Span, is_item, item_detailed_by};
 
 /// What a standby waits for.
 pub(crate) struct Standby {
@@ -61,7 +63,7 @@ impl Row {
             return;
         }
         let first = states.start as usize;
-        for (_, places) in self.labels.fields(first..states.end as usize) {
+        for (field, places) in self.labels.fields(first..states.end as usize) {
             let counted = places.filter(|place| counts[place - first] > 0);
             let labels = counted.filter_map(|it| Some((it, self.labels.get(it as State)?)));
             let (standbys, others): (Vec<_>, Vec<_>) = labels
@@ -70,7 +72,8 @@ impl Row {
             let next = (standbys.iter())
                 .filter_map(|(place, label)| Some((*place, Standby::of(*label)?, label.age())))
                 .max_by_key(|(_, standby, age)| (!standby.turn, *age));
-            let shown = next.filter(|it| others.is_empty() && !self.has_live_among(&it.1.rivals));
+            let shown =
+                next.filter(|it| others.is_empty() && !self.has_any_left(&it.1.rivals, field));
             let shown = shown.map(|it| it.0);
             for (place, _) in standbys.iter().filter(|it| Some(it.0) != shown) {
                 counts[place - first] = 0;
@@ -78,10 +81,58 @@ impl Row {
         }
     }
 
-    fn has_live_among(&self, dots: &Self) -> bool {
+    /// Whether any of the rivals of a standby in this `field` still stands.
+    fn has_any_left(&self, dots: &Self, field: &[u8]) -> bool {
+        let line = item_detailed_by(field).filter(|it| self.has_line(it));
+        let replaced = line.and_then(|it| self.labels.state_of(Label::superseded(it)));
         let dots = self.with_twins(&Dots::from_iter(dots.spans()));
         let mut runs = dots.spans().flat_map(|span| self.runs_within(span));
-        runs.any(|run| self.stage(run.state) == Stage::Live)
+        runs.any(|run| self.stage(run.state) == Stage::Live || Some(run.state) == replaced)
+    }
+
+    /// What to save of the `lines` that a merge brings to this cart. A standby that shows is the shopper's own value by now, so a value
+    /// that would lose to it waits behind it.
+    pub(crate) fn keeping_standbys_in_view(&self, lines: Self) -> Self {
+        if !self.labels.iter().any(Label::is_standby) {
+            return lines;
+        }
+        let shown = self.without(&self.waiting_standbys());
+        let standbys = shown
+            .live_runs()
+            .filter(|it| it.0.is_standby() && is_item(it.0.field));
+        let as_her_own = |(label, dots): (Label, Span)| {
+            Self::live_as(
+                label.field,
+                label.kind,
+                label.for_another_cart().value(),
+                dots,
+            )
+        };
+        let hers = Self::merge_all(&mut Vec::from_iter(standbys.map(as_her_own)));
+        let is_a_value = |label: Label| label.kind == Kind::Assignment && !label.is_standby();
+        let values = lines.rewrite(|run| is_a_value(lines.labels.get(run.state)?).then_some(run));
+        let both = hers.merge(&values);
+        let [hers, both] = [&hers, &both].map(|it| BTreeMap::from_iter(it.values()));
+        let loses = |field| {
+            hers.get(field)
+                .is_some_and(|it| both.get(field) == Some(it))
+        };
+        let losers = values.live_runs().filter(|it| loses(it.0.field));
+        let waiting = |(label, dots): (Label, Span)| {
+            Standby::behind(self, label.field, &Self::default()).holding(label, dots)
+        };
+        let waiting = Self::merge_all(&mut Vec::from_iter(losers.map(waiting)));
+        lines.before(&waiting).merge(&waiting)
+    }
+
+    /// The dots that its standbys of details wait for. They must not become dead, or be left out, while their line stays.
+    pub(crate) fn awaited_by_details(&self) -> Dots {
+        let details = self
+            .labels
+            .iter()
+            .filter(|it| item_detailed_by(it.field).is_some());
+        let rivals = Vec::from_iter(details.filter_map(Standby::of).map(|it| it.rivals));
+        self.with_twins(&rivals.iter().flat_map(Self::spans).collect())
     }
 
     /// The dots of the standbys that do not show, as dead.

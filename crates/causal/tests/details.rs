@@ -73,3 +73,32 @@ fn spared_details_outlast_a_set_and_move_to_another_cart_as_any_do() {
     let row = store(&row, &cart.write(2, &row, &[set("mug", 5)]));
     assert_eq!(shows(&row), (5, true));
 }
+
+/// Each of the other lines is a run of its own, between two that are removed.
+#[test]
+fn spared_details_outlast_the_tidying_of_a_long_cart() {
+    let (mut cart, [priced, ..]) = three_mugs();
+    cart.row = store(&cart.row, &checkout(&priced, &cart.row));
+    let mut edits = vec![set("mug", 5)];
+    for line in 0..2 * Row::FEW_RUNS {
+        let item = format!("item{line}");
+        cart.write(100 + line as u64, &Row::default(), &[add(&item, 1)]);
+        edits.push(set(&item, 2));
+    }
+    cart.write(4, &cart.row.clone(), &edits);
+    let spent = cart.row.long_superseded();
+    assert!(!spent.is_empty());
+    assert_eq!(shows(&store(&cart.row, &spent)), (5, true));
+}
+
+#[test]
+fn a_copy_of_details_ends_with_the_units_that_it_was_made_for() {
+    let (cart, [priced, second, third]) = three_mugs();
+    let leaving = priced.merge(&second).seen();
+    let row = store(
+        &cart.row,
+        &leaving.merge(&cart.row.details_for_what_stays(&leaving)),
+    );
+    assert_eq!(shows(&row), (1, true));
+    assert_eq!(shows(&store(&row, &checkout(&third, &row))), (0, false));
+}

@@ -349,3 +349,44 @@ fn merges_with_max_overburden_a_cart_long_before_it_cannot_be_decoded() {
     let emptied = cart.merge(&clear(&cart));
     assert!(!max().overburden(&next, &emptied.merge(&with(2, &lines(1)))));
 }
+
+#[test]
+fn a_guests_zero_does_not_hide_a_number_that_an_earlier_merge_copied() {
+    let hers = sent(
+        &plain(),
+        "phone",
+        &with(1, &[add("mug", 7)]),
+        &Row::default(),
+    );
+    let zero = sent(
+        &Terms::default(),
+        "laptop",
+        &with(2, &[set("mug", 0)]),
+        &hers,
+    );
+    let both = hers.merge(&zero);
+    assert_eq!(mugs(&both), Some(Value::Number(7)));
+    assert_eq!(mugs(&both.merge(&clear(&hers))), Some(Value::Number(0)));
+}
+
+#[test]
+fn a_set_brings_out_no_details_of_a_guest_who_lost() {
+    for terms in [max(), plain()] {
+        let (mut cart, guest) = (Cart::default(), with(2, &[add("mug", 1), price("for Bob")]));
+        cart.write(1, &Row::default(), &[add("mug", 3)]);
+        cart.row = cart.row.merge(&sent(&terms, "guest", &guest, &cart.row));
+        cart.write(1, &cart.row.clone(), &[set("mug", 2)]);
+        assert_eq!(
+            (mugs(&cart.row), price_in(&cart.row)),
+            (Some(Value::Number(2)), None)
+        );
+    }
+}
+
+#[test]
+fn a_plain_line_that_is_sent_twice_keeps_its_details() {
+    let guest = with(1, &[set("mug", 2), price("899")]);
+    let first = sent(&plain(), "guest", &guest, &Row::default());
+    let both = first.merge(&sent(&plain(), "guest", &guest, &first));
+    assert_eq!(price_in(&both), Some(Value::Number(899)));
+}

@@ -282,10 +282,10 @@ impl Review<'_> {
                 || (own.is_none() && !cart.has_line(|_| true))
                 || Lifetime::all_in(&others).any(|(_, it)| it.outlasts(&renewal.lifetime));
         } else if !self.delta.has_line(DEADLINE) {
-            // Another attempt at it was stored in time, and may have been answered.
+            // Another attempt at it was stored in time, and may have been answered. Its lines may since have been all that kept the deadline.
             let was_in_time = |own: Stamp| {
                 !is_slow
-                    && cart.last_end() > Some(later(own.made, SKEW))
+                    && (cart.last_end() > Some(later(own.made, SKEW)) || cart.would_take(own))
                     && lines(self.delta).all(|(dots, _)| before.has_seen(dots))
             };
             if own.is_some_and(was_in_time) {

@@ -2,7 +2,8 @@
 //!
 //! A deadline is **shaken** by a [flag](super::signs) that it does not list. It then holds only while the cart has a line from when it
 //! was given, or [steps](super::steps), to show that it has not been empty since. Otherwise it is an **orphan**, and takes no line that it did not see. If
-//! there is also a drop that it does not list, it is **void**, and takes only what has been shown as expired.
+//! there is also a drop that it does not list, it is **void**, and takes only what has been shown as expired. The dropped deadline may have
+//! come later, and been longer. But one that most owners have saved can only have missed degraded ones, so it just waits for their noted end.
 //!
 //! Release 0.2.0 saved no signs, so the **footing** of one of its deadlines shakes that instead. Emptying a cart kills the
 //! deadlines that it sees, whereas a renewal only supersedes them. So a renewal names the cart's first deadline, and if that is dead,
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::Deadline;
 use super::readings::SKEW;
 use super::records::{Addendum, Lifetime, Record, later};
+use super::signs::latest_noted_end;
 use super::stamping::lines;
 use super::steps::Past;
 use super::timeline::just_after;
@@ -61,7 +63,7 @@ impl Lifetime {
 
     fn has_missed(&self, sign: Sign, row: &Row) -> bool {
         let is_listed = |it: Span| self.hidden.covers(&Row::killing([it]));
-        !sign.spans_in(row).all(is_listed)
+        !(sign.spans_in(row).all(is_listed) || self.hidden.covers(&sign.in_force(row)))
     }
 
     pub fn is_shaken(&self, row: &Row) -> bool {
@@ -103,6 +105,17 @@ impl Lifetime {
 
     /// A string's deadline never is, since a login must end.
     pub fn is_void(&self, dots: Span, row: &Row) -> bool {
+        self.has_missed_a_drop(dots, row) && self.end_of_what_it_missed(dots, row).is_none()
+    }
+
+    /// The latest that a dropped deadline was to end, if it has missed one and can tell.
+    pub fn end_of_what_it_missed(&self, dots: Span, row: &Row) -> Option<Deadline> {
+        let end = latest_noted_end(row)?;
+        let was_degraded = self.is_unsure() || row.covers(&Sign::Flag.on(&Row::killing([dots])));
+        (!was_degraded && !self.is_blank() && self.has_missed_a_drop(dots, row)).then_some(end)
+    }
+
+    fn has_missed_a_drop(&self, dots: Span, row: &Row) -> bool {
         let addenda = Addendum::all_in(row).filter(|(_, it)| it.deadline == dots.first());
         let listed = || {
             addenda.fold(Row::clone(&self.hidden), |all, (_, it)| {
@@ -110,7 +123,7 @@ impl Lifetime {
             })
         };
         (self.is_unsure() || self.has_missed(Sign::Flag, row))
-            && !listed().covers(&Sign::Drop.all_in(row))
+            && !listed().covers(&Sign::Drop.in_force(row))
             && !row.has_line(STRING_FIELD)
     }
 

@@ -44,7 +44,7 @@ pub use footing::Given;
 pub use old_rows::conversion;
 pub use readings::{Clocks, Evidence, SKEW};
 pub use records::{DEADLINE, Deadline, is_expiry_field, may_have_expired};
-pub use signs::{after_a_login, dots_of_lines, flags, with_signs};
+pub use signs::{after_a_login, dots_of_lines, flags, noting_ends, with_signs};
 pub use stamping::{Renewal, stamp_at_home, stamp_of_attempt, stamped};
 pub use steps::Tracing;
 pub use timeline::{falls_due, unexpired};

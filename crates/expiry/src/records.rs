@@ -194,7 +194,7 @@ pub(super) struct Lifetime {
     pub is_before_stamps: bool,
     #[serde(skip)]
     pub is_before_sightings: bool,
-    /// The earliest that the lifetime which its client asked for can have ended, if `until` comes from a [`Dating`].
+    /// The earliest that the lifetime which its client asked for can have ended, if `until` comes from a [`Dating`] or a noted end.
     #[serde(skip)]
     pub earliest_end: Option<Deadline>,
 }
@@ -248,6 +248,15 @@ impl Lifetime {
                 lifetime.until = end.unwrap_or(lifetime.until);
                 let earliest = lifetime.since.max(lifetime.born_before);
                 lifetime.earliest_end = Some(Deadline::counted_from(earliest, duration));
+            }
+            if let Some(own) = lifetime.until.time()
+                && let Some(missed) = lifetime.end_of_what_it_missed(dots, row)
+            {
+                // A note that comes late must not move a deadline that has been shown to pass.
+                let lapses = Lapse::all_in(row).map(|(_, it)| it.time);
+                let lapsed = lapses.filter(|it| *it >= own).min().map(Deadline::At);
+                lifetime.earliest_end = Some(lifetime.sure_end());
+                lifetime.until = lapsed.unwrap_or(missed.max(lifetime.until));
             }
             (dots, lifetime)
         })

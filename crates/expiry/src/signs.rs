@@ -4,6 +4,9 @@
 //! the lines that it ends and the deadline that it gives. Any write that kills a deadline saves a **drop** on it. A deadline lists the
 //! [`Sign`]s that are no news to it, and [any other](super::footing) limits what it takes.
 //!
+//! A degraded deadline also **notes its end**, in a run of dead dots that is as long as the latest such end. That outlasts its drop, and
+//! bounds what a deadline which has missed it may have to wait for.
+//!
 //! A blank deadline that replaces blank ones leaves no sign on them, so any number of requests to an empty cart come to the same as one.
 
 use std::borrow::Cow;
@@ -13,7 +16,9 @@ use cartwheel_causal::{
     Allocation, Context, Lane, Row, STRING_FIELD, Sign, Span, Timestamp, derived_actor,
 };
 
-use super::records::{DATING, DEADLINE, IDLE, Lifetime, Record, is_expiry_field, is_involved};
+use super::records::{
+    DATING, DEADLINE, Deadline, IDLE, Lifetime, Record, is_expiry_field, is_involved, later,
+};
 use super::stamping::lines;
 use super::timeline::{Timeline, common};
 
@@ -85,6 +90,30 @@ pub fn flags(delta: &Row, context: Option<&Context>, allocation: &Allocation) ->
         dots = dots.merge(&dots_of_lines(delta));
     }
     Sign::Flag.on(&dots).without(delta)
+}
+
+/// What a write that began `now` has yet to save of its own deadlines, if most owners may have missed it.
+pub fn noting_ends(delta: &Row, allocation: &Allocation, now: Timestamp) -> Row {
+    let own = Lifetime::all_in(delta).filter(|it| allocation.spans.contains(&it.0));
+    let ends = own
+        .filter(|_| !delta.has_line(STRING_FIELD))
+        .map(|(_, it)| match it.until {
+            Deadline::At(end) => end,
+            Deadline::After(lifetime) => later(now, lifetime),
+            Deadline::Never => Timestamp(u64::MAX),
+        });
+    Row::killing(ends.max().map(|end| Span {
+        lane: Lane::NOTED_ENDS,
+        start: 0,
+        end: end.0.div_ceil(1000).clamp(1, Span::LIMIT),
+    }))
+}
+
+/// No degraded deadline that a row has had was to end later. `None` if none has noted its end, or one was never to.
+pub(super) fn latest_noted_end(row: &Row) -> Option<Deadline> {
+    let mut low = row.spans().take_while(|it| it.lane <= Lane::NOTED_ENDS);
+    let noted = low.find(|it| it.lane == Lane::NOTED_ENDS && it.end < Span::LIMIT)?;
+    Some(Deadline::At(Timestamp(noted.end * 1000)))
 }
 
 /// The dots of a write's own deadlines, as dead. One that saw no cart takes no line, so its flag would only shake the others.

@@ -795,6 +795,28 @@ fn a_delete_that_finds_nothing_leaves_a_deadline_that_it_could_not_see() {
     assert_eq!(get(&far, 11), None);
 }
 
+/// A sign is on every earlier dot of its lane too, even on one that never comes.
+#[test]
+fn a_deadline_holds_although_an_earlier_ones_signs_cover_a_gap() {
+    for start in [0, 2] {
+        let (lane, end) = (cartwheel_causal::Lane(1 << 40), start + 1);
+        let dropped = Row::killing([cartwheel_causal::Span { lane, start, end }]);
+        let signs = Sign::Flag.on(&dropped).merge(&Sign::Drop.on(&dropped));
+        let cart = expire(&add_line(&dropped.merge(&signs), 1, "mug"), 2, 10);
+        assert!(
+            items(&cart, 11).is_empty(),
+            "the cart has lost its deadline"
+        );
+        // A write that most owners had missed may yet turn up in that gap.
+        let late = Row::killing([cartwheel_causal::Span {
+            lane,
+            start: 0,
+            end,
+        }]);
+        assert_eq!(items(&cart.merge(&late), 11).is_empty(), start == 0);
+    }
+}
+
 mod known_issues {
     use super::*;
 
@@ -806,20 +828,5 @@ mod known_issues {
         let far = set_keeping_deadline(&given, 4, "admin").merge(&deleted);
         let shown = get(&far, 11);
         assert_eq!(shown.as_deref(), Some("admin"), "the write has expired");
-    }
-
-    /// A sign is on every earlier dot of its lane too. No deadline may list one that is on a dot which its read has not seen.
-    #[test]
-    #[should_panic = "the cart has lost its deadline"]
-    fn a_deadline_holds_although_an_earlier_ones_signs_cover_a_gap() {
-        for start in [0, 2] {
-            let (lane, end) = (cartwheel_causal::Lane(1 << 40), start + 1);
-            let dropped = Row::killing([cartwheel_causal::Span { lane, start, end }]);
-            let signs = Sign::Flag.on(&dropped).merge(&Sign::Drop.on(&dropped));
-            let cart = add_line(&dropped.merge(&signs), 1, "mug");
-            let has_expired = items(&expire(&cart, 2, 10), 11).is_empty();
-            assert!(has_expired || start > 0);
-            assert!(has_expired, "the cart has lost its deadline");
-        }
     }
 }

@@ -478,11 +478,21 @@ impl<'h> Cart<'h> {
                 && (self.binds(write, majority, view.end)
                     || (view.read.is_none() && self.survives(write)))
         };
-        let replaces = |write: &&Operation| {
-            changes_of(write)
+        // A clear drops no deadline of a line that stays.
+        let leaves_no_line = |clear: &Operation| {
+            let earlier = self
+                .writes
                 .iter()
-                .any(|change| matches!(change, Change::Expire(_) | Change::Clear))
-                && is_in_time(write)
+                .filter(|it| it.start < clear.end && it.id != clear.id);
+            let mut makers =
+                earlier.filter(|it| changes_of(it).iter().any(|it| item_made_by(it).is_some()));
+            makers.all(|it| self.has_seen(clear, it))
+        };
+        let replaces = |write: &&Operation| {
+            changes_of(write).iter().any(|change| match change {
+                Change::Clear => leaves_no_line(write),
+                _ => matches!(change, Change::Expire(_)),
+            }) && is_in_time(write)
                 && self.has_seen(write, deadline.write)
         };
         // While the item is there, the cart is not empty, and so no read drops the later deadline.

@@ -24,9 +24,12 @@ impl Lane {
     pub const LAST_PLACE: Self = Self(LAST_FOR_DETAILS.0 + 1);
     pub const SEQUENCE_BEGINS: Self = Self(LAST_FOR_DETAILS.0 + 2);
 
+    /// Where degraded deadlines note their ends, from level 14.
+    pub const NOTED_ENDS: Self = Self(LAST_FOR_DETAILS.0 + 3);
+
     /// Whether its dots stand for a time or a count: an object's delete has the first lane, and dates have the next. Nobody issues those.
     pub fn holds_a_time(self) -> bool {
-        self <= Self::SEQUENCE_BEGINS
+        self <= Self::NOTED_ENDS
     }
 }
 

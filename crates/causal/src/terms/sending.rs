@@ -22,7 +22,7 @@ use crate::moves::among;
 use crate::row::Stage;
 use crate::standby::Standby;
 use crate::view::View;
-use crate::{Assignment, Line, Row, Stamp, Terms, Value, details_of, is_item};
+use crate::{Assignment, Line, Row, Span, Stamp, Terms, Value, details_of, is_item};
 
 /// The two carts of a merge, as they were read.
 #[derive(Clone, Copy)]
@@ -74,6 +74,7 @@ impl Terms {
     /// What to save of a [graft](Row::graft). An earlier attempt may have saved some of it.
     pub fn sending(&self, graft: &Row, carts: Carts) -> Row {
         let (lines, tickets) = self.lines_and_tickets(graft, carts);
+        let lines = carts.shopper.keeping_standbys_in_view(lines);
         lines.named_as_in(carts.guest, carts.source).merge(&tickets)
     }
 
@@ -123,8 +124,16 @@ impl Terms {
     ) {
         match (guests, own_line.map(|it| (it, it.value()))) {
             _ if self.plain.contains(meeting.field) => {
-                meeting.copy(guests, changes);
-                if own_line.is_some() {
+                let copy = meeting.copy(guests, changes);
+                // An earlier attempt's copy is no line of hers.
+                let hers = || {
+                    meeting
+                        .sides
+                        .own
+                        .part(meeting.field)
+                        .without(&Row::killing(copy))
+                };
+                if own_line.is_some() && hers().has_contents() {
                     meeting.stand_by(&details_of(meeting.field), changes);
                 }
             }
@@ -203,10 +212,11 @@ impl<'a> Meeting<'a, '_> {
         }
     }
 
-    /// Sends what the line shows as a standby.
-    fn copy(&self, value: Value, changes: &mut Changes) {
+    /// Sends what the line shows as a standby. Gives its dot, if that is not in the graft.
+    fn copy(&self, value: Value, changes: &mut Changes) -> Option<Span> {
         let Value::Number(units) = value else {
-            return self.stand_by(self.field, changes);
+            self.stand_by(self.field, changes);
+            return None;
         };
         let part = self.part(self.field);
         let (number, timestamp) = copied(self.sides.guests_lines.get(self.field).cloned(), units);
@@ -227,6 +237,7 @@ impl<'a> Meeting<'a, '_> {
         changes.instead.extend(label.iter().map(standby));
         // Another merge may be bringing the line as a quantity.
         (changes.instead).push(Row::killing(part.live_spans()).superseded_in(self.field));
+        Some(dot)
     }
 
     /// Whether an earlier attempt has.

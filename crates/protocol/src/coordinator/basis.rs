@@ -4,6 +4,8 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cartwheel_causal::Row;
+
 use crate::serve::{Reading, Untaken};
 use crate::timing::serve::LATE_WORK;
 
@@ -13,6 +15,8 @@ pub struct Basis(pub(super) Arc<Finished>);
 
 pub(super) struct Finished {
     pub reading: Reading,
+    /// What it found, before anything was hidden.
+    pub stored: Arc<Row>,
     pub was_degraded: bool,
     /// The offers that the edit has had to give up so far.
     pub untaken: Vec<Untaken>,

@@ -1,7 +1,9 @@
 //! A **look** is the read that a coordinator makes for a write whose client made none just now. If it fails or is late, the write
-//! goes on without. Two kinds of write need one:
+//! goes on without. These need one:
 //!
-//! - A removal that may take a line's details, since a line that stays must keep them.
+//! - A removal that may take a line's details, since a line that stays must keep them. If its look finds no owner, it could not be
+//!   saved on one either. So it waits until an empty write has been saved, and looks once more.
+//! - A clear that may take a deadline, for the same reason.
 //! - A write that [gives a deadline](super::renewing). If it may be a retry, the look also seeks its receipts.
 //!
 //! What follows from a look may be wrong if another write comes first. Such a write takes its [turn](InTurn), and if it is
@@ -21,7 +23,7 @@ use super::writers::{Destination, WriteConvoys, Writer};
 use crate::local::Local;
 use crate::store::ORDINARY_ROW_BYTES;
 use crate::timing::write::CHECK_SIZE_UNTIL_AGE;
-use crate::{Evidence, Found, Map, Read, Reply, Source, Ticket, Time};
+use crate::{Edit, Evidence, Found, Map, Read, Reply, Source, Ticket, Time, Write};
 
 /// A write as it was before any look.
 #[derive(Clone)]
@@ -34,6 +36,7 @@ pub(super) struct Waiting {
     until: Time,
     /// The turn that it last took, and the look that it had then.
     last_try: Option<(InTurn, Found)>,
+    has_sounded: bool,
 }
 
 #[derive(Default)]
@@ -42,11 +45,13 @@ pub(super) struct Looks {
     pub arriving: Vec<Waiting>,
     /// By the tickets of their reads.
     waiting: Map<Ticket, Waiting>,
+    /// By those of their empty writes.
+    sounding: Map<Ticket, Waiting>,
 }
 
 impl Looks {
     pub fn waiting_writers(&self) -> usize {
-        self.waiting.len()
+        self.waiting.len() + self.sounding.len()
     }
 
     /// Where the writes that wait are bound, and since when.
@@ -96,7 +101,7 @@ impl Looks {
     }
 
     pub fn awaits(&self, ticket: Ticket) -> bool {
-        self.waiting.contains_key(&ticket)
+        self.waiting.contains_key(&ticket) || self.sounding.contains_key(&ticket)
     }
 
     pub fn take_reply(
@@ -106,23 +111,54 @@ impl Looks {
         ticket: Ticket,
         reply: Option<Reply>,
     ) {
+        if let Some(waiting) = self.sounding.remove(&ticket) {
+            return match reply {
+                Some(Reply::Saved(_)) => self.arriving.push(waiting.again(local.now)),
+                // The removal has not left, and so strips no line later.
+                Some(refusal) => local.reply(waiting.writer.ticket, refusal),
+                None => waiting.go_on(local, writes, None),
+            };
+        }
         let Some(waiting) = self.waiting.remove(&ticket) else {
             return;
         };
         match reply {
-            Some(Reply::Found(found)) => waiting.go_on(local, writes, Some(*found)),
+            Some(Reply::Found(found)) => self.end_look(local, writes, waiting, Some(*found)),
             Some(Reply::TooLarge { bytes, .. }) => {
                 large.wait(local, bytes, TurnedBack::Look(waiting.into()))
             }
-            _ => waiting.go_on(local, writes, None),
+            _ => self.end_look(local, writes, waiting, None),
         }
+    }
+
+    fn end_look(
+        &mut self,
+        local: &mut Local,
+        writes: &mut WriteConvoys,
+        mut waiting: Waiting,
+        found: Option<Found>,
+    ) {
+        let is_blind = waiting.last_try.is_none()
+            && found.as_ref().is_none_or(|it| it.source != Source::FitCopy);
+        if !(is_blind && waiting.writer.is_for_details) || waiting.has_sounded {
+            return waiting.go_on(local, writes, found);
+        }
+        local.counters.looks_given_up += 1;
+        waiting.has_sounded = true;
+        let (ticket, Destination { key, w, .. }) = (own_ticket(local), waiting.destination.clone());
+        let nothing = Write {
+            w: Some(w),
+            ..Write::of(key, Edit::Cart(Vec::new()))
+        };
+        Writer::start(local, writes, ticket, nothing, waiting.since);
+        self.sounding.insert(ticket, waiting);
     }
 
     /// A look gets as long as a check of a cart's size, which leaves the write the time that it needs.
     pub fn tick(&mut self, local: &mut Local, writes: &mut WriteConvoys) {
         let is_late = |it: &Waiting| local.now >= it.until;
         for (_, waiting) in Vec::from_iter(self.waiting.extract_if(|_, it| is_late(it))) {
-            waiting.go_on(local, writes, None);
+            self.end_look(local, writes, waiting, None);
         }
     }
 }
@@ -135,6 +171,7 @@ impl Waiting {
             since,
             until: since + CHECK_SIZE_UNTIL_AGE,
             last_try: None,
+            has_sounded: false,
         }
     }
 

@@ -22,6 +22,7 @@ mod renewing;
 mod repairs;
 mod size_check;
 mod stamping;
+mod stripping;
 mod unheard;
 mod write;
 mod writers;

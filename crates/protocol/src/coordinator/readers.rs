@@ -373,6 +373,7 @@ impl Readers {
         if party[0].wants.is_for_edit && found.source == crate::Source::FitCopy {
             found.basis = Some(Basis(Arc::new(Finished {
                 reading: self.reading.clone(),
+                stored: found.decoded.clone(),
                 was_degraded: found.degraded,
                 untaken: take(&mut self.untaken),
             })));

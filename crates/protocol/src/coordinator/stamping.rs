@@ -30,6 +30,10 @@ pub(super) struct Stamping {
     given: Option<Given>,
     vouching: Option<Box<Vouching>>,
     cleared: Row,
+    /// It is a clear that leaves a line, and so the deadline.
+    spares_deadline: bool,
+    /// The one in force.
+    pub level: Option<Level>,
     empties: bool,
     /// Its lines have no dots from an issuer.
     is_graft: bool,
@@ -122,6 +126,19 @@ impl Stamping {
         }
     }
 
+    pub fn clears_a_deadline(&self) -> bool {
+        !self.cleared.is_empty()
+    }
+
+    /// Has a clear leave the deadline, if it leaves a line of `cart`. Its review still drops that if the line has gone too.
+    pub fn spare_deadline_in(&mut self, cart: &Row) -> bool {
+        self.spares_deadline = !expiry::dots_of_lines(&cart.merge(&self.ends_first())).is_empty();
+        if self.spares_deadline {
+            self.cleared = Row::default();
+        }
+        self.spares_deadline
+    }
+
     /// What to ask its home for.
     pub fn wanted(&self) -> Option<&Occasion> {
         self.occasion.as_ref().filter(|_| self.stamped.is_none())
@@ -186,7 +203,7 @@ impl Stamping {
 
     pub fn delta(&self, plan: &Plan, context: Option<&Context>, allocation: &Allocation) -> Row {
         // If any deadline may have passed, a clear spares them all, and its review drops those that have not.
-        let latest = match self.came.is_sure {
+        let latest = match self.came.is_sure && !self.spares_deadline {
             true => self.came.time,
             false => Timestamp(u64::MAX),
         };
@@ -204,10 +221,18 @@ impl Stamping {
     /// What the write has yet to save, if most owners may have missed it.
     pub fn flags(&self, delta: &Row, context: Option<&Context>, allocation: &Allocation) -> Row {
         let has_sent_them = self.is_reviewed || self.early_flags.is_some();
-        match self.occasion.is_some() && !has_sent_them {
-            true => expiry::flags(delta, context, allocation),
-            false => Row::default(),
+        if self.occasion.is_none() || has_sent_them {
+            return Row::default();
         }
+        let mut flags = expiry::flags(delta, context, allocation);
+        if self.level >= Some(Level::V14) {
+            flags.merge_in(&cartwheel_expiry::noting_ends(
+                delta,
+                allocation,
+                self.came.time,
+            ));
+        }
+        flags
     }
 
     /// Call each time that its delta is sent. A write that knows of a deadline is to be reviewed before its own flags shake that.

@@ -511,7 +511,7 @@ impl Writing {
             let has_kept_turn = has_had_turn && (turn.is_some() || !wants_report || was_told);
             local.counters.turns_lost += u64::from(writer.takes_turn && !has_kept_turn);
             writer.takes_turn &= has_kept_turn;
-            if writer.amend(findings, now, degraded) {
+            if writer.amend(findings, told.as_deref(), now, degraded) {
                 local.counters.writes_amended += 1;
                 if !was_told {
                     writer.first_report = told.clone();

@@ -18,6 +18,7 @@ use super::recount::Doubt;
 use super::renewing::{Changes, Renewing};
 use super::size_check::SizeCheck;
 use super::stamping::{Instant, Stamping};
+use super::stripping::Stripped;
 use crate::idempotency::lifetime::{self, Earlier};
 use crate::idempotency::{self, KeyedRequest, Receipt, Receipts};
 use crate::local::Local;
@@ -28,7 +29,7 @@ use crate::serve::{
 use crate::store::Parcel;
 use crate::{
     Attempts, Carried, DEADLINE, Edit, Found, Laggards, Level, Refusal, Renewed, Reply, Saved,
-    StillWanted, Ticket, Time, Write, expiry,
+    Source, StillWanted, Ticket, Time, Write, expiry,
 };
 
 pub(super) type WriteConvoys = Convoys;
@@ -85,7 +86,10 @@ pub(super) struct Writer {
     /// Its delta only ends the dots that it was offered.
     pub is_withdrawn: bool,
     /// It is a removal that may take a line's details.
-    is_for_details: bool,
+    pub is_for_details: bool,
+    /// It is a clear that may take the deadline of a line which stays.
+    is_for_deadline: bool,
+    stripped: Option<Box<Stripped>>,
     /// What it goes back to if it is overtaken, if its turn follows from a look.
     pub before_its_look: Option<Arc<Waiting>>,
     /// Added to the updated context, so that a client who only ever writes gathers no gaps. Only those are added that are dead
@@ -179,6 +183,9 @@ impl Writer {
         let renewing = expires_in.map(|it| Renewing::blind(it, local.agreement.time).into());
         let mut writer = Self::new(ticket, plan, context, timestamp, stamping, renewing);
         writer.is_for_details = is_for_details;
+        writer.is_for_deadline =
+            may_be_outdated && !gives_a_deadline && writer.stamping.clears_a_deadline();
+        writer.stamping.level = Some(local.settings.level);
         writer.date = date;
         writer.may_outrun_its_cause = may_be_outdated
             && (writer.context.iter()).any(|it| idempotency::is_degraded(&it.records));
@@ -190,6 +197,14 @@ impl Writer {
         writer.is_still_wanted = is_still_wanted.filter(|_| gives_a_deadline);
         writer.may_follow_a_merge = may_be_outdated && !writer.plan.clears();
         if let Some(turn) = turn {
+            if let Some(context) = writer
+                .context
+                .as_ref()
+                .filter(|it| writer.plan.may_remove_details(it))
+            {
+                let cart = expiry::unexpired(&turn.basis.0.stored);
+                writer.stripped = Stripped::of(&writer.plan, context, &cart);
+            }
             writer.take_turn(local, turn);
         }
         // A write with no new dots is the same delta at every attempt, so it needs no record.
@@ -207,7 +222,7 @@ impl Writer {
             w,
             is_lowered: w < local.settings.w,
         };
-        if is_for_details || writer.renews() {
+        if is_for_details || writer.is_for_deadline || writer.renews() {
             return Some(Waiting::new(destination, writer, since));
         }
         writer.set_out(local.now, convoys, destination, since);
@@ -276,6 +291,8 @@ impl Writer {
             is_still_wanted: None,
             is_withdrawn: false,
             is_for_details: false,
+            is_for_deadline: false,
+            stripped: None,
             before_its_look: None,
             issuers_dead: None,
             was_degraded: false,
@@ -335,9 +352,14 @@ impl Writer {
         if (self.is_still_wanted.as_ref()).is_some_and(|it| !it.0(cart)) {
             return Err(Refusal::Unwanted);
         }
+        self.was_degraded |=
+            self.is_for_details && found.is_none_or(|it| it.source != Source::FitCopy);
         let Some(found) = found else {
             return Ok(false);
         };
+        if self.is_for_deadline && self.stamping.spare_deadline_in(cart) {
+            self.make_delta_without_dots();
+        }
         if self.is_for_details {
             self.spare_details(cart);
         }
@@ -407,6 +429,7 @@ impl Writer {
     fn spare_details(&mut self, cart: &Row) {
         if let Some(context) = &self.context {
             self.plan.spare_details(context, cart);
+            self.stripped = Stripped::of(&self.plan, context, cart);
             self.make_delta_without_dots();
         }
     }
@@ -616,7 +639,14 @@ impl Writer {
     }
 
     /// Gets ready to go round again, if its replicas have shown that it stands otherwise to a deadline than it seemed to.
-    pub fn amend(&mut self, findings: &Findings, now: Instant, was_degraded: bool) -> bool {
+    /// So it does if their `report` has a unit that it has left without its details.
+    pub fn amend(
+        &mut self,
+        findings: &Findings,
+        report: Option<&Row>,
+        now: Instant,
+        was_degraded: bool,
+    ) -> bool {
         let flags = match was_degraded {
             true => self.flags(),
             false => Row::default(),
@@ -629,7 +659,11 @@ impl Writer {
         let is_amended = self
             .stamping
             .review(delta, allocation, findings, now, &flags);
-        let is_amended = (was_degraded && self.add_dates()) || is_amended;
+        let copies =
+            (self.stripped.take().zip(report)).map(|(it, report)| it.details_for(report, now.time));
+        let copies = copies.filter(|it| !it.is_empty());
+        copies.iter().for_each(|it| self.delta.merge_in(it));
+        let is_amended = (was_degraded && self.add_dates()) || is_amended || copies.is_some();
         if is_amended {
             self.turn = None;
             self.was_degraded |= was_degraded;
@@ -777,11 +811,17 @@ fn keyed_request(local: &Local, write: &Write) -> Option<KeyedRequest> {
     ))
 }
 
-/// The fields that the writers who want a report add to.
+/// The fields that the writers who want a report add to, and those whose details are removed.
 pub(super) fn fields_to_report(writers: &[Writer]) -> SmallVec<[Field; 1]> {
     let reporting = writers.iter().filter(|writer| writer.report);
     let mut fields: SmallVec<[Field; 1]> = reporting
         .flat_map(|writer| writer.plan.fields())
+        .chain(
+            writers
+                .iter()
+                .flat_map(|it| &it.stripped)
+                .flat_map(|it| &it.fields),
+        )
         .cloned()
         .collect();
     fields.sort_unstable();

@@ -499,6 +499,9 @@ impl Merge {
                         let dropped = cartwheel_expiry::after_a_login(&after, clocks.latest);
                         clearing = clearing.merge(&dropped);
                     }
+                    if attempt.sends_every_line {
+                        clearing = clearing.merge(&guest.details_for_what_stays(&clearing));
+                    }
                     let opposite = (shopper.iter().flat_map(|it| it.decoded.unfinished_merges()))
                         .find(|it| it.cart == self.guest.as_bytes());
                     return Ok(Move {

@@ -34,16 +34,17 @@ impl Checkout {
             let rest = contents(cart).without(&cart.and_twins(lines));
             let stored = found.moment.with_takings(cart);
             let spent = (found.moment.clocks).map(|it| Taking::in_the_way(stored, it.earliest));
-            records.extend(
-                spent
-                    .filter(|it| !it.is_empty())
-                    .map(|it| Change::Graft(it.into())),
-            );
+            let taken = cart.and_twins(&Row::killing(lines.live_spans()));
+            let news = cart
+                .details_for_what_stays(&taken)
+                .merge(&spent.unwrap_or_default());
+            // A write has one graft.
+            match records.iter_mut().find(|it| matches!(it, Change::Graft(_))) {
+                Some(Change::Graft(graft)) => graft.merge_in(&news),
+                _ => records.extend((!news.is_empty()).then(|| Change::Graft(news.into()))),
+            }
             let keeps_its_deadline = || {
-                let left = stored.merge(&Row::killing(
-                    cart.and_twins(lines).without(&lines.ended()).spans(),
-                ));
-                Timeline::at(&left, time_of(found, Timestamp::default()))
+                Timeline::at(&stored.merge(&taken), time_of(found, Timestamp::default()))
                     .has_a_line_of_its_deadline()
             };
             if rest.has_contents() && (self.selection.is_partial() || keeps_its_deadline()) {

@@ -665,6 +665,53 @@ fn a_strict_checkout_leaves_a_line_that_has_returned_in_the_cart() {
     assert_eq!(shop.shown(&key), "1 pen");
 }
 
+/// It comes through another data center, and has no details of its own.
+#[test]
+fn a_unit_that_is_added_during_a_checkout_keeps_its_price() {
+    let mut shop = Shop::open();
+    for steps in 1..CHECKOUT_STEPS - 1 {
+        let [key, _] = shop.carts();
+        let order = checkout(&key, 7);
+        let cluster = &RefCell::new(&mut shop.cluster);
+        let [mut a, b, _] = shop.hosts.map(|host| Door::new(cluster, host));
+        a.is_behind = true;
+        let mut taking = Errand::new(order.run(&a, shop.races << 40));
+        taking.advance(steps);
+        save(
+            &mut cluster.borrow_mut(),
+            b.host,
+            cart(&key),
+            None,
+            crate::looks::add(b"mug"),
+        );
+        assert_eq!(sold(&taking.finish().unwrap().found), 4);
+        assert_eq!(
+            sold(&read(&mut cluster.borrow_mut(), 0, &key)),
+            1,
+            "{steps}"
+        );
+    }
+}
+
+#[test]
+fn a_merge_leaves_their_price_to_the_units_that_a_checkout_has_reserved() {
+    let mut shop = Shop::open();
+    let keys = shop.carts();
+    let mut order = checkout(&keys[0], 7);
+    order.selection.context = Some(read(&mut shop.cluster, 0, &keys[0]).context());
+    shop.add(&keys[0], "mug", 1);
+    {
+        let cluster = &RefCell::new(&mut shop.cluster);
+        Errand::new(order.run(&Door::new(cluster, 0), 1 << 40)).advance(2);
+    }
+    shop.cluster.run_for(seconds(2));
+    run(&mut shop.cluster, 0, &merge(&keys, Terms::default())).unwrap();
+    assert_eq!(
+        keys.map(|it| sold(&read(&mut shop.cluster, 0, &it))),
+        [4, 1]
+    );
+}
+
 /// The cart has a deadline, or is empty. The add comes through another data center, with a lifetime or without.
 #[test]
 fn a_checkout_drops_no_deadline_that_came_with_a_line_which_stays() {

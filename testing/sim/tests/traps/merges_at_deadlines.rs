@@ -204,3 +204,18 @@ fn merges_whose_guests_and_keys_run_together_each_give_their_deadline() {
         [first, second].map(|it| run(&mut cluster, a, &it).unwrap().saved.unwrap().deadline);
     assert!(deadlines[0] < deadlines[1]);
 }
+
+#[test]
+fn a_graft_that_comes_again_drops_no_deadline_that_its_lines_have_kept() {
+    let (mut cluster, a, _) = login_with_a_lifetime(100);
+    let (merge, before) = (login(Terms::default()), deadline(&mut cluster));
+    let retry_and_removal = |cluster: &mut Cluster| {
+        cluster.run_for(seconds(2));
+        assert!(run(cluster, a, &merge).is_some());
+        let (seen, field) = (read(cluster, a, ADA), b"hat"[..].into());
+        save(cluster, a, cart(ADA), Some(&seen), Change::Remove { field });
+    };
+    run_beside(&mut cluster, a, &merge, STEPS - 2, retry_and_removal);
+    assert_eq!(shown(&mut cluster, a, ADA), "1 mug");
+    assert_eq!(deadline(&mut cluster), before);
+}

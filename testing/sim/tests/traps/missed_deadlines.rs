@@ -317,6 +317,16 @@ fn a_clear_drops_a_renewal_whose_beginning_is_unsure_though_it_leaves_a_line() {
     clear_under_an_unsure_lifetime(true);
 }
 
+/// Like one whose look has failed, or has come just before an add.
+fn clear_without_a_look(cluster: &mut Cluster, via: Host, seen: &cartwheel_protocol::Found) {
+    let edit = Edit::Cart(vec![cartwheel_causal::Change::Clear]);
+    let clear = cartwheel_protocol::Write {
+        context: Some(seen.context()),
+        ..cartwheel_protocol::Write::of(cart("k"), edit)
+    };
+    merges::write(cluster, via, clear);
+}
+
 fn clear_under_an_unsure_lifetime(is_renewal: bool) {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     cluster.save(0, &key, add("mug", 1));
@@ -330,13 +340,13 @@ fn clear_under_an_unsure_lifetime(is_renewal: bool) {
     let read = cluster.read_time(0, &key);
     cluster.mend_all();
     cluster.save(0, &key, expire(read, Some(seconds(40))));
-    let read = cluster.read(1, &key);
-    cluster.save(1, &key, add("pen", 1));
+    let seen = merges::read(&mut cluster, 1, "k");
+    add_one(&mut cluster, 1, "k", "pen");
     cluster.run_for(seconds(30));
-    cluster.save(1, &key, clear(read));
+    clear_without_a_look(&mut cluster, 1, &seen);
     cluster.run_for(seconds(30));
-    assert_eq!(cluster.shows(1, &key), "1 pen", "a saved add is lost");
-    cluster.finish();
+    let shown = merges::shown(&mut cluster, 1, "k");
+    assert_eq!(shown, "1 pen", "a saved add is lost");
 }
 
 /// By the later of the renewal's two clocks, the pen would pass for a line from before it.
@@ -428,13 +438,7 @@ fn a_clear_drops_a_running_deadline_whatever_time_its_context_has() {
     let mut old = merges::read(&mut cluster, a, "k");
     old.moment.next_end = old.moment.clocks.map(|it| it.earliest);
     add_one(&mut cluster, a, "k", "pen");
-    merges::save(
-        &mut cluster,
-        a,
-        key,
-        Some(&old),
-        cartwheel_causal::Change::Clear,
-    );
+    clear_without_a_look(&mut cluster, a, &old);
     cluster.run_for(seconds(30));
     assert_eq!(merges::shown(&mut cluster, a, "k"), "1 pen");
 }
@@ -711,4 +715,45 @@ fn a_line_expires_with_its_own_deadline_although_its_degraded_read_missed_a_chec
     assert_eq!(cluster.shows(large, &key), "1 pen");
     cluster.run_for(seconds(60));
     assert_eq!(cluster.shows(large, &key), "nothing");
+}
+
+/// The small side's renewal may have come last, so the pen lives for as long as that would have let it.
+#[test]
+fn a_deadline_that_missed_a_renewal_and_a_checkout_ends_with_the_later_of_the_two() {
+    for (theirs, end) in [(10, 20), (60, 60)] {
+        let key = cart("k");
+        let (mut cluster, [large, small]) = mug_and_a_cut(&key, None);
+        notice_the_cut(&mut cluster, small, &key);
+        renew(&mut cluster, small, &key, theirs);
+        let read = cluster.read(small, &key);
+        cluster.save(small, &key, clear(read));
+        let write = cartwheel_protocol::Write {
+            expires_in: Some(seconds(20)),
+            ..cartwheel_protocol::Write::of(
+                key.clone(),
+                Edit::Cart(vec![crate::looks::add(b"pen")]),
+            )
+        };
+        let began = cluster.now();
+        cluster.ask_unrecorded(large, Request::Write(write.into()));
+        cluster.heal();
+        cluster.run_for(seconds(end - 5) - (cluster.now() - began));
+        assert_eq!(merges::shown(&mut cluster, large, "k"), "1 pen");
+        cluster.run_for(seconds(10));
+        assert_eq!(merges::shown(&mut cluster, large, "k"), "");
+    }
+}
+
+#[test]
+fn a_clear_with_an_old_context_drops_no_deadline_of_a_line_that_stays() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    cluster.run_for(seconds(2));
+    mug_for(seconds(10), &mut cluster, a, &key);
+    let page = cluster.read(a, &key);
+    cluster.save(a, &key, add("pen", 1));
+    cluster.save(a, &key, clear(page));
+    assert_eq!(cluster.shows(a, &key), "1 pen");
+    cluster.run_for(seconds(11));
+    assert_eq!(cluster.shows(a, &key), "nothing");
 }

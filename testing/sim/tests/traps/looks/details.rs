@@ -71,6 +71,53 @@ fn a_removal_that_another_home_has_saved_leaves_a_later_unit_no_price_at_its_fir
     }
 }
 
+/// Its node hears nobody for so long, and the later unit was saved in full before that.
+#[test]
+fn a_unit_keeps_its_price_although_a_removals_look_finds_no_owner() {
+    for (removal, stall) in removals().into_iter().zip([1000, 3000]) {
+        let (mut cluster, owners @ [a, ..]) = priced_mug();
+        let [entry, _] = neighbours(&cluster, a);
+        let write = Write {
+            context: Some(read(&mut cluster, entry, "k").context()),
+            has_old_context: true,
+            ..Write::of(cart("k"), Edit::Cart(removal))
+        };
+        save(&mut cluster, a, cart("k"), None, add(b"mug"));
+        cluster.hold(move |item| item.to == entry || item.from == entry);
+        cluster.begin_unrecorded(entry, Request::Write(write.into()));
+        cluster.run_for(millis(stall));
+        cluster.release();
+        cluster.run_for(seconds(60));
+        assert!(
+            has_price_in_the_end(&mut cluster, owners),
+            "the price is lost"
+        );
+    }
+}
+
+/// The add is saved in the other two data centers after the removal's look, and its home has yet to hear of that.
+#[test]
+fn a_unit_that_is_saved_in_another_data_center_before_a_removal_keeps_its_price() {
+    for removal in removals() {
+        let (mut cluster, owners @ [a, _, c]) = priced_mug();
+        let [entry, _] = neighbours(&cluster, a);
+        begin_removal(&mut cluster, entry, removal);
+        cluster.hold(move |item| item.from == entry && item.saves_at_home());
+        cluster.run_until(seconds(1), |it| !it.held().is_empty());
+        cluster.hold(move |item| item.to == a && item.from == c && item.carries_write());
+        let add = Write::of(cart("k"), Edit::Cart(vec![add(b"mug")]));
+        cluster.begin_unrecorded(c, Request::Write(add.into()));
+        cluster.run_for(millis(60));
+        assert!(cluster.take_unrecorded().is_some());
+        cluster.release();
+        cluster.run_for(seconds(60));
+        assert!(
+            has_price_in_the_end(&mut cluster, owners),
+            "the price is lost"
+        );
+    }
+}
+
 fn cut_off(cluster: &mut Cluster, owner: Host) {
     let [d, e] = neighbours(cluster, owner);
     cluster.isolate(&[owner, d, e]);
