@@ -38,6 +38,9 @@ Staging the copy under `.uploading` in the backup directory would have needed it
 
 `bucket/search.rs` runs histories of backups, deletions and repeated names on two nodes. Its store fails up to half of all requests, loses or garbles new chunks, lists late, fills up, and archives, damages or drops what it has.
 Each copy that was said to be saved must be fetched as it was, after every step. At the end a calm backup must succeed and leave nothing else.
+It fails within five seeds without the record, the comparison of old chunks, the reading back of new ones, or the claim. It does not miss the hour of doubt, which has a test of its own.
+
+On real processes with MinIO, releases 0.4.0 and this one took turns on one bucket, and then a fifth of all requests failed while listings were 20 s late. Both releases exported all seven backups, and a cluster was restored from the last.
 
 Its first failure was the model's: a put that the store lost also took the sound object that it replaced. A node does send a sound chunk again after one failed read, so it relies on a put being whole or nothing.
 

@@ -39,4 +39,4 @@ Two owners of one partition that are truly replaced while the first is still bei
 
 ## Tests
 
-`a_renewal_holds_although_its_owners_go_in_turn_while_the_third_lags` and `a_degraded_renewal_holds_although_its_fallback_goes_and_then_its_owner`, each with a planted bug. `refills_that_overlap_need_no_order_if_they_share_no_partition` bounds the cost.
+`a_renewal_holds_although_its_owners_go_in_turn_while_the_third_lags`, `a_renewal_holds_although_its_owner_goes_back_to_the_disk_that_it_had_replaced` and `a_degraded_renewal_holds_although_its_fallback_goes_and_then_its_owner`, each with a planted bug. `refills_that_overlap_need_no_order_if_they_share_no_partition` bounds the cost.

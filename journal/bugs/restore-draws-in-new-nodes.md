@@ -27,3 +27,4 @@ Making that the default would turn the same case into stranded writes after each
 ## Test
 
 `a_new_node_that_cannot_hear_most_of_its_seeds_joins_no_restore_at_another`.
+`a_new_node_whose_other_seeds_are_only_stopped_joins_no_restore` is expected to fail.

@@ -416,3 +416,20 @@ fn a_backup_of_the_last_release_keeps_its_chunks_and_its_name() -> Result<()> {
     history.back_up("tuesday", NODES[0])?.pruned?;
     history.check()
 }
+
+#[test]
+fn a_record_that_is_lost_stops_pruning_until_listings_have_caught_up() -> Result<()> {
+    let mut history = History::new(0)?;
+    history.store.weather().lag = 4;
+    history.back_up("sunday", NODES[0])?;
+    history.calm(4);
+    history.back_up("monday", NODES[0])?;
+    let record = format!(".chunks/shop/{}@backups", NODES[0]).into();
+    history.store.change(&record, Vec::clear);
+    for day in 0..5 {
+        history.calm(1);
+        let uploaded = history.back_up(&day.to_string(), NODES[0])?;
+        assert_eq!(uploaded.pruned.is_ok(), day == 4);
+    }
+    history.check()
+}

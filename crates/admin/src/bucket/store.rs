@@ -94,7 +94,8 @@ impl Store {
         };
         Ok(Some(match found.payload {
             GetResultPayload::Stream(pieces) => all_of(pieces).await?.concat().into(),
-            GetResultPayload::File(..) => heard(found.bytes()).await?,
+            // A mount shows no progress, and may be slow.
+            GetResultPayload::File(..) => found.bytes().await?,
         }))
     }
 

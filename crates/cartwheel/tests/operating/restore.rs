@@ -227,8 +227,8 @@ fn a_drill_draws_no_new_node_away_from_the_original() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn a_new_node_that_cannot_hear_most_of_its_seeds_joins_no_restore_at_another() -> Result<()> {
+/// One of three seeds is now a restore that was not called a drill. A new node starts while the original's other two are away.
+fn expect_it_to_stay_with_the_original(are_paused: bool) -> Result<()> {
     let mut cluster = Cluster::start(spec(1))?;
     let backups = cluster.node("east-1").data_dir.join("backups");
     let copy = cluster.dir().join("copy");
@@ -241,17 +241,33 @@ fn a_new_node_that_cannot_hear_most_of_its_seeds_joins_no_restore_at_another() -
     restore(&copy, &data_dir).text()?;
     cluster.restart("east-1")?;
     let original = ["central-1", "west-1"];
-    original.iter().try_for_each(|it| cluster.pause(it))?;
+    original.iter().try_for_each(|it| match are_paused {
+        true => cluster.pause(it),
+        false => cluster.kill(it),
+    })?;
     let new = cluster.join("west")?;
     joins(&mut cluster, &new)?;
-    original.iter().try_for_each(|it| cluster.resume(it))?;
+    if are_paused {
+        original.iter().try_for_each(|it| cluster.resume(it))?;
+    }
     cluster.wait_for("it to join a cluster", |cluster| {
         ensure!(cluster.client(&new).status()?["founded"] == true);
         Ok(())
     })?;
-    assert_eq!(
-        cartwheel_storage::restored_as(&cluster.node(&new).data_dir),
-        None
-    );
+    let label = cartwheel_storage::restored_as(&cluster.node(&new).data_dir);
+    assert_eq!(label, None, "it has joined the restore");
     Ok(())
+}
+
+#[test]
+fn a_new_node_that_cannot_hear_most_of_its_seeds_joins_no_restore_at_another() -> Result<()> {
+    expect_it_to_stay_with_the_original(true)
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic = "it has joined the restore"]
+    fn a_new_node_whose_other_seeds_are_only_stopped_joins_no_restore() {
+        super::expect_it_to_stay_with_the_original(false).unwrap();
+    }
 }

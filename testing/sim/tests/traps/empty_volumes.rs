@@ -254,13 +254,26 @@ fn a_new_data_center_does_not_wait_for_volumes() {
 }
 
 /// They start on empty disks five seconds apart, while no row travels, and well after the old deadline on their own.
-fn go_in_turn(mut cluster: Cluster, key: &Key, hosts: [Host; 2], is_first_removed: bool) {
+fn go_in_turn(cluster: Cluster, key: &Key, hosts: [Host; 2], is_first_removed: bool) {
+    go_in_turn_from(cluster, key, hosts, is_first_removed, |_| {});
+}
+
+/// `mount` may give the first another disk than an empty one.
+fn go_in_turn_from(
+    mut cluster: Cluster,
+    key: &Key,
+    hosts: [Host; 2],
+    is_first_removed: bool,
+    mount: impl FnOnce(&mut Cluster),
+) {
+    let mut mount = Some(mount);
     let disks = hosts.map(|host| cluster.snapshot(host));
     let held = key.clone();
     cluster.hold(move |item| item.carries_rows_of(&held));
     cluster.mend_all();
     for (place, host) in hosts.into_iter().enumerate() {
         cluster.wipe(host);
+        mount.take().into_iter().for_each(|it| it(&mut cluster));
         match place == 0 && is_first_removed {
             true => assert!(cluster.remove(host, hosts[1])),
             false => cluster.start(host),
@@ -322,4 +335,25 @@ fn refills_that_overlap_need_no_order_if_they_share_no_partition() {
     cluster.release();
     heal(&mut cluster);
     assert!(is_sweeping(&mut cluster));
+}
+
+/// A node that is down keeps the first disk's absence open, so that its return looks like the end of a mistake.
+#[test]
+fn a_renewal_holds_although_its_owner_goes_back_to_the_disk_that_it_had_replaced() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+    let ([down, _], replaced) = (neighbours(&cluster, c), cluster.snapshot(a));
+    cluster.crash(down);
+    cluster.wipe(a);
+    cluster.start(a);
+    cluster.run_for(seconds(20));
+    mug_for(seconds(30), &mut cluster, a, &key);
+    cluster.run_for(seconds(1));
+    cluster.isolate(&[c]);
+    cluster.run_for(seconds(3));
+    renew(&mut cluster, a, &key, 86_400);
+    go_in_turn_from(cluster, &key, [a, b], false, |cluster| {
+        cluster.roll_back(replaced);
+        cluster.start(down);
+    });
 }
