@@ -8,6 +8,7 @@ mod changes;
 mod leases;
 mod leaves;
 mod load;
+mod receipts;
 mod refusals;
 mod replaced;
 mod reverts;
