@@ -183,6 +183,7 @@ impl Node {
             self.next_beat = local.now + BEAT;
 
             self.gossip.beat(local);
+            local.count_heads();
             self.backfills.beat(local.now);
             local.follow_level();
             let awaits_volumes = local.awaits_volumes();

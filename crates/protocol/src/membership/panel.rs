@@ -5,12 +5,14 @@
 //! only if most of its **panel** has lately agreed with it on who has been ousted. No successor votes until
 //! [`FENCE_DELAY`](crate::timing::identity::FENCE_DELAY) after an ousting, which is longer than such an answer counts.
 //!
-//! The panel is the whole of a small cluster, and a sample of a large one. Each data center that counts toward N has the same weight.
+//! The panel is the whole of a small cluster, and a sample of a large one, which a [count of heads](super::headcount) corrects.
+//! Each data center that counts toward N has the same weight.
 
 use std::time::Duration;
 
 use cartwheel_ring::NodeId;
 
+use super::headcount::Headcount;
 use super::{View, ping};
 use crate::Time;
 use crate::local::Local;
@@ -18,10 +20,10 @@ use crate::message::Greeting;
 use crate::time::millis;
 use crate::timing::identity::VOUCH_LIFE;
 
-/// With one data center of three down, three more of the panel may be.
-const SEATS_PER_DC: usize = 7;
-/// Divisible by every number of seats.
-const WEIGHT_OF_DC: usize = 420;
+/// With one data center of three down, three more of the panel may be before heads must be counted.
+pub(super) const SEATS_PER_DC: usize = 7;
+/// Seats' weights are rounded down, by far less than any member's share.
+const WEIGHT_OF_DC: usize = 1 << 40;
 /// How long a random ping that is not answered in time counts as a sign of a cut.
 const DOUBT_LIFE: Duration = millis(3000);
 const ASK_INTERVAL: Duration = millis(250);
@@ -50,6 +52,9 @@ struct Seat {
 pub(crate) struct Panel {
     /// This node has one, if its data center counts.
     seats: Vec<Seat>,
+    /// That of the whole cluster. The members that were away at the last count are in no seat's.
+    whole_weight: usize,
+    pub(super) headcount: Headcount,
     /// Most of the panel has agreed in answer to pings that were sent at this time or later.
     agreed: Option<Time>,
     /// Pings from before this do not count, because the node has been paused since.
@@ -65,16 +70,19 @@ impl Panel {
         let (before, after) =
             (view.present()).split_at(view.present().partition_point(|it| *it < me));
         let old = std::mem::take(&mut self.seats);
+        self.whole_weight = 0;
         for dc in view.datacenters().counted() {
-            let seats = view.size_of_dc(dc).min(SEATS_PER_DC);
-            let members = after
-                .iter()
-                .chain(before)
-                .filter(|it| view.dc_of(**it) == dc);
+            let size = view.size_of_dc(dc);
+            let is_away = |it: &NodeId| size > SEATS_PER_DC && self.headcount.away.contains(it);
+            let members =
+                (after.iter().chain(before)).filter(|it| view.dc_of(**it) == dc && !is_away(it));
+            let there = members.clone().count();
+            let seats = there.min(SEATS_PER_DC);
+            self.whole_weight += WEIGHT_OF_DC * size.min(1);
             self.seats.extend(members.take(seats).map(|&node| {
                 Seat {
                     node,
-                    weight: WEIGHT_OF_DC / seats,
+                    weight: WEIGHT_OF_DC / size * there / seats,
                     answered: old
                         .iter()
                         .find(|it| it.node == node)
@@ -93,6 +101,10 @@ impl Panel {
         self.seats.iter_mut().for_each(|seat| seat.answered = None);
     }
 
+    pub(super) fn members(&self) -> impl Iterator<Item = NodeId> {
+        self.seats.iter().map(|it| it.node)
+    }
+
     pub fn is_mostly(&self, nodes: &[NodeId]) -> bool {
         self.is_most(|seat| nodes.contains(&seat.node))
     }
@@ -100,7 +112,7 @@ impl Panel {
     fn is_most(&self, includes: impl Fn(&Seat) -> bool) -> bool {
         let weigh = |seat: &Seat| seat.weight;
         let included: usize = self.seats.iter().filter(|it| includes(it)).map(weigh).sum();
-        2 * included > self.seats.iter().map(weigh).sum()
+        2 * included > self.whole_weight
     }
 }
 
@@ -120,7 +132,9 @@ impl Local {
             self.detector.silence(last, self.now) >= self.now - sent.max(self.panel.woke)
                 || self.is_down(last)
         };
-        if last.is_some_and(is_unanswered) {
+        let was_missed = last.is_some_and(is_unanswered);
+        self.panel.headcount.note_random_ping(was_missed);
+        if was_missed {
             self.panel.doubt_ends = self.now + DOUBT_LIFE;
         }
     }
@@ -183,7 +197,9 @@ impl Local {
         };
         if self.panel.agreed >= Some(since) || self.panel.is_most(|it| it.node == self.me) {
             Backing::Enough
-        } else if self.now - began < PATIENCE && self.panel.is_most(may_agree) {
+        } else if self.now - began < PATIENCE
+            && (self.panel.is_most(may_agree) || self.awaits_count())
+        {
             Backing::Awaited
         } else {
             Backing::Lacking

@@ -55,7 +55,7 @@ impl Node {
             readable += usize::from(in_reach >= local.settings.r);
             sampled += 1;
         }
-        self.is_founded() && 2 * readable >= sampled
+        self.is_founded() && 2 * readable >= sampled && !local.has_lost_most(&[])
     }
 
     /// Pings a member, unless it owes an answer already.

@@ -249,6 +249,36 @@ fn a_hurried_first_read_gets_the_owners_copies_although_a_stand_in_has_died() {
     assert!(matches!(reply, Some(Reply::Found(it)) if has_mug(&it)));
 }
 
+/// Another owner is dead already, so the read has no voter to spare.
+#[test]
+fn a_read_waits_for_one_silence_when_a_backer_dies_with_its_holders() {
+    let mut scene = scene();
+    let usual = scene.usual.clone();
+    scene.cluster.crash(scene.cluster.owners(&scene.key)[1]);
+    scene.save_on(&usual, 2);
+    assert_eq!(scene.read(2).0, "1 mug");
+    scene.cluster.run_for(seconds(3));
+    scene.cluster.isolate(&usual);
+    let (shown, took) = scene.read(2);
+    assert!(
+        shown.ends_with("(degraded)") && took < seconds(2),
+        "{shown} after {took:?}"
+    );
+}
+
+#[test]
+fn a_restarted_member_reads_although_further_nodes_keep_joining() {
+    let mut scene = scene();
+    let cluster = &mut scene.cluster;
+    cluster.restart(scene.reader);
+    let has_heard_all = |it: &Cluster| it.node(scene.reader).unwrap().has_heard_all();
+    for number in 0..12 {
+        cluster.join(number % 3);
+        cluster.run_for(millis(300));
+    }
+    assert!(cluster.run_until(millis(100), has_heard_all));
+}
+
 /// A dead owner's word is late, so the others are asked at once. They pull the write only afterwards.
 #[test]
 fn a_first_read_counts_no_vote_from_before_its_holders_were_known() {

@@ -87,6 +87,8 @@ fn nodes_that_have_slowed_their_upkeep_know_of_a_heal_within_two_seconds() {
 /// What a reader knows as its way to the holders comes back.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Reader {
+    /// It has never read the key.
+    New,
     /// It has first read the key during the cut, and awaits their answers.
     Calling,
     /// It follows them, and they have not been able to tell it.
@@ -115,7 +117,7 @@ fn read_two_seconds_after_a_few_links_return(flaps: usize, kind: Reader, place: 
         cluster.mend_all();
         cluster.run_for(seconds(2));
     }
-    cluster.run_for(seconds(if kind == Reader::Calling { 5 } else { 10 }));
+    cluster.run_for(seconds(if kind <= Reader::Calling { 5 } else { 10 }));
     let reader = cluster.strangers(&key)[place];
     if kind >= Reader::Untold {
         cluster.read(reader, &key);
@@ -137,7 +139,17 @@ fn read_two_seconds_after_a_few_links_return(flaps: usize, kind: Reader, place: 
         cluster.run_for(seconds(20));
         cluster.isolate(&far);
     }
-    assert_eq!(cluster.shows(reader, &key), "nothing");
+    if kind == Reader::New {
+        // Its own reads find the others silent.
+        for number in 0..32 {
+            let other = cart(&format!("other {number}"));
+            if cluster.owners(&other).contains(&reader) {
+                cluster.read(reader, &other);
+            }
+        }
+    } else {
+        assert_eq!(cluster.shows(reader, &key), "nothing");
+    }
     cluster.run_for(seconds(1));
     mend_a_few(&mut cluster);
     cluster.run_for(seconds(2));
@@ -151,6 +163,11 @@ fn assert_finds_the_write_despite_strain(kind: Reader, flaps: usize) {
             [3, 4, 6, 7].map(|it| read_two_seconds_after_a_few_links_return(flaps, kind, it));
         assert_eq!(shown, ["1 mug"; 4], "after {flaps} flaps");
     }
+}
+
+#[test]
+fn a_strained_nodes_first_read_probes_the_silent_members_that_may_hold_its_key() {
+    assert_finds_the_write_despite_strain(Reader::New, 20);
 }
 
 #[test]
@@ -171,6 +188,34 @@ fn a_strained_reader_finds_a_holder_within_two_seconds_of_its_return() {
 #[test]
 fn two_nodes_that_have_slowed_their_upkeep_find_each_other_for_a_write() {
     write_in_pairs_once_the_link_has_been_clear_for(seconds(25));
+}
+
+#[test]
+fn two_nodes_whose_links_have_flapped_find_each_other_for_a_write() {
+    let mut cluster = cluster_of(12);
+    let flapping = Vec::from_iter(0..16);
+    for flap in 0..=12 {
+        cluster.mend_all();
+        cluster.run_for(seconds(2));
+        for &host in &flapping {
+            cluster.isolate(&[host]);
+            let key = cart(&format!("{flap} {host}"));
+            cluster.submit(host, &key, Request::Read(plainly(2)));
+        }
+        cluster.run_for(seconds(3));
+    }
+    cluster.run_for(seconds(9));
+    cluster.mend_all();
+    flapping
+        .chunks(2)
+        .for_each(|pair| _ = cluster.isolate(pair));
+    cluster.run_for(seconds(3));
+    for &host in flapping.iter().step_by(2) {
+        let write = cluster.begin(host, &cart(&format!("k{host}")), add("pen", 1));
+        cluster.wait(write);
+        let answer = cluster.says(write);
+        assert!(answer.starts_with("saved"), "{answer}");
+    }
 }
 
 fn write_in_pairs_once_the_link_has_been_clear_for(time: std::time::Duration) {

@@ -169,6 +169,62 @@ fn a_small_side_of_a_large_cluster_flags_its_reads_of_removed_owners() {
     }
 }
 
+/// Twenty-two of 45, among which lie most of some members' seats.
+#[test]
+fn no_member_of_a_side_of_just_under_half_gives_a_stale_strict_read() {
+    let (key, mut cluster) = (cart("k"), cluster_of(15));
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+    cluster.save(b, &key, on_every_owner("pen"));
+    let beside = |owner| {
+        Vec::from_iter(
+            cluster
+                .hosts()
+                .filter(|it| *it != owner && cluster.dc(*it) == cluster.dc(owner)),
+        )
+    };
+    let members = [&beside(a)[..6], &beside(c)].concat();
+    let side = [&members[..], &[a, c]].concat();
+    cluster.isolate(&side);
+    cluster.run_for(seconds(5));
+    let successors = [a, c].map(|host| cluster.replace(host));
+    cluster.cut(&side, &successors);
+    cluster.cut(&successors, &side);
+    cluster.run_for(seconds(8));
+    let seen = cluster.read(b, &key);
+    let is_saved = |_| answer_to(&mut cluster, b, &key, remove(seen, "pen")) == "saved";
+    assert!((0..200).any(is_saved));
+    for member in members {
+        let shown = read_strictly(&mut cluster, member, &key, 2);
+        assert!(shown.starts_with("refused"), "{shown}");
+    }
+}
+
+/// A data center and five more are down. They are five seats of some member.
+#[test]
+fn every_member_of_a_side_of_just_over_half_reads_strictly_and_writes_in_full() {
+    let (key, mut cluster) = (cart("k"), cluster_of(15));
+    let [a, b, _] = cluster.owners(&key).try_into().unwrap();
+    cluster.save(b, &key, on_every_owner("pen"));
+    let mut doomed = Vec::from_iter(
+        cluster
+            .hosts()
+            .filter(|it| *it != a && cluster.dc(*it) == 0),
+    );
+    doomed.sort_by_key(|it| cluster.node(*it).unwrap().id());
+    doomed.truncate(5);
+    doomed.extend(cluster.hosts().filter(|it| cluster.dc(*it) == 2));
+    doomed.iter().for_each(|it| cluster.crash(*it));
+    cluster.run_for(seconds(10));
+    for member in cluster.hosts().filter(|it| !doomed.contains(it)) {
+        assert_eq!(read_strictly(&mut cluster, member, &key, 2), "1 pen");
+        let other = crate::beside(&key, member);
+        assert_eq!(
+            answer_to(&mut cluster, member, &other, add("mug", 1)),
+            "saved"
+        );
+    }
+}
+
 fn beside_the_second_owner(cluster: &Cluster, key: &Key) -> Host {
     let owner = cluster.owners(key)[1];
     let is_neighbour = |it: &Host| *it != owner && cluster.dc(*it) == cluster.dc(owner);

@@ -16,7 +16,7 @@ use cartwheel_ring::{NodeId, Partition};
 use super::{Holder, Peer, Peers, Standing};
 use crate::message::Id;
 use crate::serve::{Audience, Item, Scope};
-use crate::timing::serve::{HOLDERS_WORD_LIFE, INTEREST_LIFE};
+use crate::timing::serve::{HOLDERS_WORD_LIFE, INTEREST_LIFE, LATE_WORK};
 use crate::{Map, Time};
 
 #[derive(Default)]
@@ -30,6 +30,8 @@ pub(super) struct Following {
     next_review: Time,
     /// Those that it has asked to follow again, and that have neither answered nor been found silent.
     pub awaited: BTreeSet<NodeId>,
+    /// Those of them that were silent already and have been probed afresh, each with when its answer is overdue.
+    hailed: Map<NodeId, Time>,
 }
 
 struct Declared {
@@ -154,6 +156,26 @@ impl Peers {
         if matches!(self.record(node).follows, Follows::No(_)) {
             self.call(node);
         }
+    }
+
+    /// A strained node probes the silent so seldom that this one may have been back for long. So reads wait for one more probe.
+    pub(super) fn await_hail(&mut self, node: NodeId) {
+        self.channel.hail(node);
+        let overdue = self.now + 2 * self.round_trip(node) + LATE_WORK;
+        self.following.hailed.insert(node, overdue);
+        self.following.awaited.insert(node);
+    }
+
+    /// One that has answered is awaited like any other.
+    pub(super) fn review_hails(&mut self) {
+        let Following {
+            hailed, awaited, ..
+        } = &mut self.following;
+        hailed.retain(|node, overdue| {
+            let is_silent = self.silent.contains(node);
+            self.has_changed |= is_silent && self.now >= *overdue && awaited.remove(node);
+            is_silent && self.now < *overdue
+        });
     }
 
     pub(super) fn take_scope(&mut self, node: NodeId, scope: Option<Scope>) {

@@ -78,7 +78,8 @@ pub(crate) struct Peers {
     /// Those that have left, and [still have a session](parting).
     parting: BTreeSet<NodeId>,
     roll: Tag,
-    /// A new node has been hearing of further members, and expects more until then.
+    /// A new node has been hearing of further members since the first of these, and expects more until the second.
+    list_grows_since: Time,
     list_grows_until: Time,
     has_overlooked_a_voter: bool,
     /// How many members have said that they have never voted, and until when that shows a [founding](Self::is_founding).
@@ -222,6 +223,7 @@ impl Peers {
                 id: Id(0),
                 round: 0,
             },
+            list_grows_since: now,
             list_grows_until: now,
             has_overlooked_a_voter: false,
             novices: (0, now + LONGEST_FOUNDING),
@@ -996,6 +998,7 @@ impl Peers {
         self.review_partings();
         self.time_laggards_again();
         self.review_interests();
+        self.review_hails();
         self.review_companies();
         self.debtors.retain(|node| {
             let peer = &mut **self.records.get_mut(node).expect("a debtor has a record");

@@ -350,14 +350,18 @@ impl Peers {
         }
     }
 
-    /// For when a cut may have healed, or a write needs it to have. It calls a handful, in turn. The channel soon finds the rest.
+    /// For when a cut may have healed, or a write needs it to have. It calls a handful, in turn, whatever the strain.
     pub(in crate::serve) fn recall_the_silent(&mut self) {
         if self.now >= self.next_recall && !self.is_congested() {
             self.next_recall = self.now + RECALL_PAUSE;
             let (after, before) = (self.recalled.., ..self.recalled);
             let in_turn = self.silent.range(after).chain(self.silent.range(before));
+            let is_strained = self.is_strained();
             for &node in in_turn.take(HANDFUL) {
                 self.channel.call(node);
+                if is_strained {
+                    self.channel.hail(node);
+                }
                 self.recalled = node;
             }
         }

@@ -4,6 +4,7 @@
 //! been paused, and reads nothing until every member has answered or is silent. It also asks each member that it hears of later.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use cartwheel_channel::HANDFUL;
 use cartwheel_ring::NodeId;
@@ -12,10 +13,14 @@ use super::{Follows, Peers, Standing};
 use crate::Time;
 use crate::message::Id;
 use crate::serve::{Request, Tag};
+use crate::time::millis;
 use crate::timing::serve::{LIST_SETTLES, LIST_SETTLES_PER_FOUNDER};
 
 /// Beyond this many the silent are forgotten. If none is, a further one counts only once it is listed.
 const MAX_UNLISTED: usize = 256;
+/// How long a new node of a running cluster expects further members to turn up in its list.
+const LIST_COMES: Duration = millis(2000);
+const LIST_COMES_PER_MEMBER: Duration = millis(2);
 
 impl Peers {
     pub fn call_roll(&mut self, id: Id, members: &[NodeId]) {
@@ -30,7 +35,14 @@ impl Peers {
         self.end_parting(node);
         self.unlisted.remove(&node);
         let is_stranger = is_stranger && node != self.me;
-        if is_stranger && (is_new_here || self.now < self.list_grows_until) {
+        if self.now >= self.list_grows_until {
+            self.list_grows_since = self.now;
+        }
+        // In a cluster that is at work the whole list soon comes. Any later strangers are joiners, of which there may be no end.
+        let has_had_time = self.has_met_a_voter()
+            && self.now - self.list_grows_since
+                >= LIST_COMES + LIST_COMES_PER_MEMBER * self.members as u32;
+        if is_stranger && (is_new_here || self.now < self.list_grows_until) && !has_had_time {
             let for_size =
                 LIST_SETTLES_PER_FOUNDER * self.members as u32 * self.is_founding().into();
             self.list_grows_until = self.now + LIST_SETTLES.max(for_size);
@@ -174,6 +186,8 @@ impl Peers {
             peer.follows = Follows::Soon;
             if peer.link != Standing::Silent {
                 self.following.awaited.insert(node);
+            } else if self.is_strained() {
+                self.await_hail(node);
             }
         }
         self.tell_quorums(node);

@@ -219,19 +219,7 @@ fn a_read_with_no_voter_to_spare_waits_for_a_late_backer() {
 }
 
 #[test]
-fn a_read_waits_for_one_silence_when_a_backer_dies_with_its_holders() {
-    let mut scene = Scene::in_an_outage();
-    let ([a, b, _], [first, second]) = (scene.owners, scene.stand_ins);
-    scene.save_degraded(a, &scene.key.clone(), 3);
-    scene.cluster.run_for(seconds(10));
-    scene.cluster.isolate(&[a, first, second]);
-    let began = scene.cluster.now();
-    assert!(scene.read(b, plainly(2)).0.starts_with("1 mug"));
-    assert!(scene.cluster.now() - began < seconds(2));
-}
-
-#[test]
-fn a_read_of_one_owner_finds_a_degraded_write_to_three() {
+fn a_read_of_one_owner_finds_a_degraded_write_to_three_nodes() {
     for (follows_a_write_to_two, restarts) in [(false, false), (true, false), (true, true)] {
         let mut scene = Scene::in_an_outage();
         let [a, b, _] = scene.owners;
