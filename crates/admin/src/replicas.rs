@@ -66,7 +66,10 @@ pub(crate) async fn cart_replicas(
         }),
         context_bytes: copy.map(|copy| {
             signer
-                .sign_context(key.as_bytes(), &Context::of(&copy.first.decoded))
+                .sign_context(
+                    key.as_bytes(),
+                    &Context::of(&copy.first.decoded).without(&copy.first.decoded.sealed()),
+                )
                 .len()
         }),
     };

@@ -29,6 +29,12 @@ impl Actor {
             .map(move |it| Self::from_random(bits.wrapping_add(STRIDE.wrapping_mul(it))))
     }
 
+    /// The actor that is so far on. A negated `stride` leads back.
+    #[inline]
+    pub(crate) fn stepped(self, stride: u64) -> Self {
+        Self::from_random(self.0.wrapping_add(stride) << (LANE_BITS + 1))
+    }
+
     #[inline]
     pub fn lane(self, number: u16) -> Lane {
         debug_assert!(number < Self::LANES);

@@ -72,6 +72,10 @@ counters! {
     size_checks_repeated,
     /// Writes and sweeps that met a cart of over 64 KiB, and had to get room for it first
     large_rows_met,
+    /// Times that a busy cart's contexts were rid of the removed lines of a node that writes it no more
+    actors_sealed,
+    /// Times that this owner, beyond a cut, folded up what edits had told it of a busy cart's saved removals
+    burials_settled,
     /// Offers of dots that were forgotten while open, because there were too many
     offers_forgotten,
     /// Expired carts that this node destroyed. Two nodes may each destroy the same one

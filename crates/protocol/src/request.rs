@@ -288,6 +288,10 @@ impl Found {
         if let Some(spent) = &self.spent {
             context = context.without(spent);
         }
+        let sealed = self.decoded.sealed();
+        if !sealed.is_empty() {
+            context = context.without(&sealed);
+        }
         context.deadline = self.moment.next_end;
         context.records = self.records.clone();
         context

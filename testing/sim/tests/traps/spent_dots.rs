@@ -84,3 +84,41 @@ fn a_context_keeps_the_dead_dots_that_one_owner_lacks() {
     assert!(cluster.shows(C, &key).starts_with("7 item0,"));
     cluster.finish();
 }
+
+/// The cart is never at rest once C is cut off, as a hot one never is.
+#[test]
+fn a_busy_context_leaves_out_the_finished_actors_that_every_owner_has_dead() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    let size_after_weeks = |cluster: &mut Cluster, weeks| {
+        for _ in 0..weeks {
+            let seen = cluster.read(A, &key);
+            cluster.save(A, &key, clear(seen));
+            week(cluster, &key, |_, item| add(item, 1));
+        }
+        for _ in 0..3 {
+            cluster.save(A, &key, add("item0", 1));
+            cluster.run_for(seconds(5));
+        }
+        let cuts = cluster.isolate(&[C]);
+        cluster.save(A, &key, add("item0", 1));
+        let size = context_bytes(cluster, &key);
+        cuts.into_iter().for_each(|it| cluster.mend(it));
+        size
+    };
+    let sizes = [4, 3].map(|weeks| size_after_weeks(&mut cluster, weeks));
+    assert!(sizes[1] <= sizes[0] + 8, "{sizes:?}");
+
+    // C misses this clear, and must get its ends with the edit that follows.
+    cluster.settle();
+    cluster.isolate(&[C]);
+    let seen = cluster.read(A, &key);
+    cluster.save(A, &key, clear(seen));
+    for _ in 0..3 {
+        cluster.save(A, &key, add("pen", 1));
+        cluster.run_for(seconds(5));
+    }
+    let seen = cluster.read(A, &key);
+    cluster.save(C, &key, on_one_node(clear(seen)));
+    assert_eq!(cluster.stored(C, &key).lines().count(), 0);
+    cluster.finish();
+}

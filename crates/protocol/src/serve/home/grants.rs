@@ -128,7 +128,10 @@ pub(super) fn grant(
 
     let (mut dots, dead) = (
         dots.into_iter(),
-        LazyCell::new(|| row.dead_but_for_traces()),
+        LazyCell::new(|| match row.sealed() {
+            none if none.is_empty() => row.dead_but_for_traces(),
+            sealed => row.dead_but_for_traces().without(&sealed),
+        }),
     );
     let writes = group.iter().map(|it| it.number.writes.len()).sum();
     let is_hot = offers.is_hot(&group[0].number.key, writes, turn.peers);

@@ -1,5 +1,6 @@
 //! What a node does as the home of a write: it offers dots, and saves the delta that the entry makes with them.
 
+mod attesting;
 mod copies;
 mod grants;
 mod handing;

@@ -10,6 +10,7 @@ use cartwheel_ring::{Key, NodeId, Partition, Space};
 use smallvec::SmallVec;
 
 use super::Numbering;
+use super::attesting::{Attestations, Inquiry};
 use super::offers::Asker;
 use super::seconding::Unseconded;
 use super::sequels::Sequels;
@@ -40,6 +41,7 @@ pub(super) struct Write {
     findings: Option<Box<Findings>>,
     /// If it ends lines, with the home's copy from before it.
     traced: Option<Box<(Tracing, Option<Arc<Row>>)>>,
+    inquiry: Option<Box<Inquiry>>,
 }
 
 /// One entry's delta.
@@ -70,6 +72,7 @@ pub(super) struct Keys {
     ahead: Map<Key, (usize, Row)>,
     /// Those whose writes took a trace, and have just ended.
     pub traced: Vec<Key>,
+    attestations: Attestations,
 }
 
 impl Rider {
@@ -162,14 +165,21 @@ impl Write {
         }
 
         let belief = (copy.as_ref()).map_or(Belief::default(), |it| Belief::of(it, row));
-        let (mut traced, mut with_trace) = (None, None);
+        let (mut traced, mut with_trace, mut inquiry) = (None, None, None);
         if turn.settings.level >= Level::V13 && key.space() == Space::Cart {
             let now = turn.time().time;
-            let issue = || numbering.issue_trace(turn, key, copy.as_deref());
+            let mut trace = None;
+            let issue = || *trace.insert(numbering.issue_trace(turn, key, copy.as_deref()));
             if let Some((tracing, added)) =
                 Tracing::of(own, row, delta.checks.needs_a_trace, now, issue)
             {
-                let (row, mut delta) = (row.merge(&added), Delta::clone(delta));
+                let (mut row, mut delta) = (row.merge(&added), Delta::clone(delta));
+                if trace.is_some_and(|it| Attestations::are_wanted(turn, partition, it)) {
+                    row.merge_in(&keys.attestations.take(key));
+                    let dots = own.merge(&row.dead()).unattested();
+                    delta.issuers_dead.merge_in(&dots.without(&row.dead()));
+                    inquiry = Some(Box::new(Inquiry::new(dots, turn.settings.w)));
+                }
                 delta.parcel.row = row.encode().into();
                 with_trace = Some(SharedDelta::new(delta, row));
                 traced = Some(Box::new((tracing, copy.clone())));
@@ -206,6 +216,7 @@ impl Write {
             report,
             findings,
             traced,
+            inquiry,
         })
     }
 
@@ -233,6 +244,9 @@ impl Write {
         if self.traced.is_some() {
             keys.traced.push(self.key().clone());
         }
+        if let Some(inquiry) = self.inquiry.take() {
+            keys.attestations.conclude(self.key(), *inquiry);
+        }
         if self.is_ahead {
             match keys.ahead.get_mut(self.key()) {
                 Some((count @ 2.., _)) => *count -= 1,
@@ -250,6 +264,9 @@ impl Write {
         } = remark;
         if let Some((report, news)) = self.report.as_mut().zip(remark.report.as_ref()) {
             report.hear(from, news);
+        }
+        if let Some(inquiry) = &mut self.inquiry {
+            inquiry.hear(from, not_dead);
         }
         if !not_dead.is_empty() {
             let findings = self.findings.get_or_insert_default();

@@ -2,6 +2,7 @@
 
 mod confirming;
 mod list;
+mod sealing;
 mod showing;
 mod storing;
 
@@ -9,6 +10,7 @@ use cartwheel_disk::Urgency;
 use cartwheel_ring::{Key, NodeId};
 
 use self::confirming::Confirming;
+use self::sealing::Sealing;
 pub(crate) use self::showing::Seat;
 use super::holdings::Holdings;
 use super::read::{patching, pushing};
@@ -28,6 +30,7 @@ pub(super) struct Replica {
     /// The keys of this node's own deltas among those, and when the oldest for each came.
     unmerged: Map<Key, Time>,
     confirming: Confirming,
+    sealing: Sealing,
     pub ragged_keys: Vec<Key>,
 }
 

@@ -5,9 +5,7 @@ use std::time::Duration;
 use cartwheel_checker::{Change, OperationId, Read, Request, Write};
 use cartwheel_protocol::Pacing;
 use cartwheel_ring::Key;
-use cartwheel_sim::{
-    Bottleneck, Cluster, Cpu, Host, Shape, SlowLink, add, cart, millis, remove, seconds,
-};
+use cartwheel_sim::{Bottleneck, Cluster, Cpu, Host, Shape, SlowLink, add, cart, millis, seconds};
 
 use super::{A, B, C, shape};
 use crate::holders::plainly;
@@ -218,39 +216,5 @@ fn a_node_with_bursts_of_clients_refills_at_a_pace_of_two_hours() {
     assert!(
         took <= seconds(9),
         "the refill has stayed at the floor: {took:?}"
-    );
-}
-
-/// An edit repeats only the removals of its own line, and the side that saves it cannot tell which those are.
-#[test]
-#[should_panic = "the cart has grown with its edits"]
-fn a_cart_does_not_grow_with_edits_whose_contexts_cross_a_cut() {
-    let [control, grown] = [false, true].map(|crosses| {
-        let (key, mut cluster) = (cart("k"), Cluster::settled(unwatched(2), 0));
-        let [near, _, far] = cluster.owners(&key)[..] else {
-            unreachable!()
-        };
-        cluster.isolate(&[C, C + 3]);
-        let runs = [0, 1].map(|_| {
-            for _ in 0..100 {
-                for editor in [near, if crosses { far } else { near }] {
-                    cluster.save(near, &key, add("mug", 1));
-                    let seen = cluster.read(near, &key);
-                    cluster.save(editor, &key, remove(seen, "mug"));
-                    let seen = cluster.read(near, &key);
-                    cluster.save(near, &key, remove(seen, "mug"));
-                }
-                cluster.save(near, &key, add("pen", 1));
-                let seen = cluster.read(near, &key);
-                cluster.save(near, &key, remove(seen, "pen"));
-            }
-            cluster.row_on_disk(far, &key).run_count()
-        });
-        runs[1].saturating_sub(runs[0])
-    });
-    assert!(control <= 5, "{control}");
-    assert!(
-        grown <= 5,
-        "the cart has grown with its edits: {grown} runs"
     );
 }
