@@ -31,7 +31,7 @@ pub(super) struct Waiting {
     pub destination: Destination,
     pub writer: Writer,
     /// When its client asked.
-    since: Time,
+    pub since: Time,
     /// When its look is given up.
     until: Time,
     /// The turn that it last took, and the look that it had then.
@@ -63,7 +63,8 @@ impl Looks {
         for mut waiting in std::mem::take(&mut self.arriving) {
             local.counters.looks += 1;
             let (ticket, writer) = (own_ticket(local), &mut waiting.writer);
-            writer.room = (writer.room.take()).or_else(|| large.share(&waiting.destination));
+            writer.room = (writer.room.take())
+                .or_else(|| large.share(local, &waiting.destination, waiting.since));
             let read = Read {
                 or_any_copy: true,
                 is_hurried: true,

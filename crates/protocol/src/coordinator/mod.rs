@@ -305,7 +305,7 @@ impl Coordinator {
             desk.take_own_reply(local, ticket, reply);
         }
         desk.expiries.admit(local, &mut desk.reads);
-        (desk.large_writes).admit(local.now, &mut desk.looks, &mut desk.write_convoys);
+        (desk.large_writes).admit(local, &mut desk.looks, &mut desk.write_convoys);
         (desk.size_checks).start(local, &mut desk.reads, &mut desk.write_convoys);
         // A lease counts only during the event that brings its read.
         if local.settings.reads == Reads::Local {
@@ -450,9 +450,12 @@ impl Coordinator {
 impl Desk {
     /// A write's time runs while it waits for a read, so its wait for silent members must too.
     fn prepare_for_delayed_writes(&mut self, local: &mut Local) {
-        let waiting = self.looks.waiting_writers() + self.size_checks.waiting_writers();
+        let waiting = self.looks.waiting_writers()
+            + self.size_checks.waiting_writers()
+            + self.large_writes.stranded();
         if waiting > 0 && self.early_wake.is_due(local.now, false) {
             self.early_wake.rest(waiting);
+            self.large_writes.review(local);
             for (to, since) in self.looks.delayed().chain(self.size_checks.delayed()) {
                 serve::Errand::prepare(&mut local.turn(), &to.key, to.w, since);
             }

@@ -154,7 +154,7 @@ impl Writing {
         let claim = riders[0].turn.as_ref().map(|(claim, _)| claim.clone());
         if self.save.is_none()
             && riders.iter().any(Writer::may_wait_for_room)
-            && let Some(room) = desk.large_writes.share(route)
+            && let Some(room) = desk.large_writes.share(local, route, *since)
         {
             (riders.iter_mut()).for_each(|it| it.room = Some(room.clone()));
         }
@@ -208,12 +208,7 @@ impl Writing {
         if self.errand.awaits_limping_owners(&local.turn()) {
             desk.write_convoys.hold_behind(local.now, route);
         }
-        let in_reach = local
-            .view
-            .present()
-            .iter()
-            .filter(|it| local.peers.may_yet_store(**it, *since));
-        if age < REFUSE_AFTER || in_reach.take(route.w).count() == route.w {
+        if age < REFUSE_AFTER || route.is_in_reach(local, *since) {
             return Progress::UnderWay;
         }
         self.refuse(local, desk)

@@ -457,6 +457,10 @@ impl Merge {
                         let shopper = shopper.ok_or(Inexact::ShopperUnread)?;
                         if self.terms.depend_on_the_shopper() {
                             door.ensure_seen_in(&to_cart, &shopper.decoded)?;
+                            if self.terms.overburden(&graft, &shopper.decoded) {
+                                let limit = door.max_cart_bytes();
+                                return Err(Refusal::CartFull { limit }.into());
+                            }
                             attempt.is_degraded |= shopper.degraded;
                             if !attempt.sends_every_line {
                                 let whole = whole.insert(graft);

@@ -67,6 +67,32 @@ fn adds_to_many_large_carts_go_a_few_at_a_time_and_a_small_cart_passes_them() {
 }
 
 #[test]
+fn writes_to_large_carts_that_cannot_be_saved_are_refused_in_time_and_hold_up_no_other() {
+    let (mut cluster, [a, _, c]) = large_carts(None);
+    cluster.isolate(&[c]);
+    cluster.run_for(seconds(15));
+    for number in 1..CARTS {
+        let adding = Write {
+            w: Some(3),
+            ..writing(
+                number,
+                add(b"mug"),
+                (number % 2 == 0).then(|| seconds(3600)),
+            )
+        };
+        cluster.begin_unrecorded(a, Request::Write(adding.into()));
+    }
+    cluster.run_for(seconds(1) / 10);
+    let began = cluster.now();
+    write(&mut cluster, a, writing(0, add(b"mug"), None));
+    assert!(cluster.now() - began < seconds(1) / 2);
+    cluster.run_for(began + seconds(19) / 10 - cluster.now());
+    let replies = std::iter::from_fn(|| cluster.take_unrecorded());
+    let refused = replies.filter(|(_, it)| matches!(it, Reply::Refused(_)));
+    assert_eq!(refused.count(), CARTS - 1);
+}
+
+#[test]
 fn a_sweep_gets_room_for_each_large_cart_and_destroys_them_all() {
     let (mut cluster, [a, b, c]) = large_carts(Some(seconds(30)));
     let is_whole = |cluster: &Cluster, host, number: usize| {
