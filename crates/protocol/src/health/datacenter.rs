@@ -5,7 +5,11 @@
 //!
 //! Meanwhile the node sends there only what a request is waiting for, and its usual gossip. Every link on which it kept
 //! asking would be reset, and at the rejoin all of those would be made again in the same second.
+//!
+//! That first message may come from its only member in reach. So readers are told that each of the others is still **unheard**, until it
+//! is heard itself, or several have come back with none found unreachable between them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cartwheel_ring::NodeId;
@@ -33,6 +37,16 @@ pub(super) struct Datacenter {
     last_voice: Option<NodeId>,
     but_for_it: (SmallVec<[NodeId; WITNESSES]>, Time),
     is_down: bool,
+    /// From when it is found down until its members speak for each other again.
+    returning: Option<Returning>,
+}
+
+#[derive(Clone, Default)]
+struct Returning {
+    /// Since it was last down.
+    heard: BTreeSet<NodeId>,
+    /// How many of those have come back since a member was last found unreachable.
+    in_a_row: usize,
 }
 
 impl Datacenter {
@@ -45,6 +59,7 @@ impl Datacenter {
             last_voice: None,
             but_for_it: Default::default(),
             is_down: false,
+            returning: None,
         }
     }
 
@@ -68,8 +83,23 @@ impl Datacenter {
         } else if std::mem::replace(&mut self.last_voice, member) != member {
             self.but_for_it = (self.ignored_by.clone(), self.silent_since);
         }
+        if let Some((returning, member)) = self.returning.as_mut().zip(member) {
+            returning.in_a_row += usize::from(returning.heard.insert(member));
+            self.returning.take_if(|it| it.in_a_row == WITNESSES);
+        }
         self.ignored_by.clear();
         std::mem::take(&mut self.is_down)
+    }
+
+    pub fn found_a_member_unreachable(&mut self) {
+        if let Some(returning) = &mut self.returning {
+            returning.in_a_row = 0;
+        }
+    }
+
+    /// Whether it has been down, and nothing shows that this member is back.
+    pub fn awaits(&self, member: NodeId) -> bool {
+        (self.returning.as_ref()).is_some_and(|it| !it.heard.contains(&member))
     }
 
     pub fn timed(&mut self, took: Duration) {
@@ -79,6 +109,9 @@ impl Datacenter {
 
     pub fn beat(&mut self, now: Time) {
         self.is_down = self.ignored_by.len() == WITNESSES && self.has_long_been_silent(now);
+        if self.is_down {
+            self.returning = Some(Returning::default());
+        }
         // A link that has really become longer must be able to say so.
         let steady = self.estimate.steady_minimum();
         self.min_round_trip = self.min_round_trip.map(|least| (least + DRIFT).max(steady));

@@ -139,8 +139,10 @@ impl FailureDetector {
             (self.relapsed).extend(peer.take_relapse(now).then_some(*node));
             if is_unreachable(peer, &self.datacenters, now)
                 && let Some(silence) = &mut peer.silence
+                && !std::mem::replace(&mut silence.is_reported, true)
             {
-                newly_unreachable += u64::from(!std::mem::replace(&mut silence.is_reported, true));
+                newly_unreachable += 1;
+                self.datacenters[peer.dc].found_a_member_unreachable();
             }
             peer.silence.is_some() || peer.is_lagging
         });
@@ -208,6 +210,11 @@ impl FailureDetector {
                 .peers
                 .get(&node)
                 .is_none_or(|peer| !is_unreachable(peer, &self.datacenters, now))
+    }
+
+    /// Whether its data center was down, and nothing shows that this member is back. Work goes to it all the same.
+    pub fn has_yet_to_return(&self, node: NodeId, dc: usize) -> bool {
+        node != self.me && self.datacenters[dc].awaits(node)
     }
 
     /// Whether it has not been given up on. That takes having asked the peer itself.
@@ -372,5 +379,29 @@ mod tests {
 
         detector.received(members[100], 1, false, later);
         assert_eq!(count_down(&detector, later), 0);
+    }
+
+    #[test]
+    fn a_data_centers_members_are_unheard_until_several_in_a_row_are_back() {
+        let (mut detector, mut now) = (FailureDetector::new(NodeId(0), 2), Time::default());
+        let mut ignore = |detector: &mut FailureDetector, members: &[u64]| {
+            for _ in 0..3 {
+                (members.iter()).for_each(|it| detector.asked(NodeId(*it), 1, now));
+            }
+            now += millis(3000);
+            detector.beat(now);
+            now
+        };
+        let unheard_after = |detector: &mut FailureDetector, now, voices: &[u64]| {
+            (voices.iter()).for_each(|it| detector.received(NodeId(*it), 1, false, now));
+            let awaited = (1..=200).filter(|it| detector.has_yet_to_return(NodeId(*it), 1));
+            awaited.count()
+        };
+        let now = ignore(&mut detector, &[1, 2, 3, 4, 5, 6]);
+        assert_eq!(unheard_after(&mut detector, now, &[100; 9]), 199);
+        assert_eq!(unheard_after(&mut detector, now, &[1, 2, 3]), 196);
+        let now = ignore(&mut detector, &[50]);
+        assert_eq!(unheard_after(&mut detector, now, &[4, 5, 6, 7, 8]), 191);
+        assert_eq!(unheard_after(&mut detector, now, &[9]), 0);
     }
 }
