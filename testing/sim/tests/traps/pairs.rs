@@ -3,7 +3,7 @@
 use cartwheel_checker::{Read, Write};
 use cartwheel_protocol::Kind;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, expire, millis, seconds};
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, expire, millis, remove, seconds};
 
 use crate::{cart_bound_for, neighbours, nine};
 
@@ -82,6 +82,31 @@ fn reads_go_on_while_a_partner_is_down_too() {
     }
     cluster.save(b, &key, add("mug", 1));
     assert_eq!(cluster.shows(b, &key), "2 mug");
+    cluster.finish();
+}
+
+/// Fallbacks keep their hints while an owner is away, and miss the adds and removals that follow. So only the cover has those.
+#[test]
+fn strict_reads_go_on_through_a_cover_beside_fallbacks_that_lack_its_edits() {
+    let key = cart("k");
+    let (mut cluster, [a, b, _]) = paired(&key);
+    let read = cluster.read(b, &key);
+    cluster.save(b, &key, add("pen", 1));
+    cluster.save(b, &key, remove(read, "mug"));
+    cluster.crash(a);
+    let fallbacks = neighbours(&cluster, a);
+    let cuts = cluster.isolate(&fallbacks);
+    cluster.save(fallbacks[0], &key, add("hat", 1));
+    cuts.into_iter().for_each(|it| cluster.mend(it));
+    // Reads would not ask fallbacks whose hints the cover has pulled.
+    cluster.hold(|item| item.answers_pull());
+    for _ in 0..3 {
+        cluster.run_for(seconds(3));
+        for reader in [b, fallbacks[0], neighbours(&cluster, b)[0]] {
+            let read = cluster.read_with(reader, &key, crate::sharing::strict(2));
+            assert_eq!(cluster.says(read), "1 hat, 1 pen");
+        }
+    }
     cluster.finish();
 }
 

@@ -456,10 +456,16 @@ impl Reading {
         };
         let holders = SmallVec::<[_; 3]>::from_iter(voters().filter(has_it_all).map(|it| it.node));
         // The copy of a fallback or a newcomer is no sign that a further voter is there.
+        // Nor is one there beside a cover.
+        let able_owners =
+            match self.canvass.poll.votes(turn) == 1 && self.canvass.poll.is_covered(turn) {
+                true => 1,
+                false => self.canvass.poll.owners.len(),
+            };
         let wanted = (turn.settings.w.min(shown.len()))
             .min(self.canvass.poll.votes(turn).max(2))
             .max(2 * usize::from(shares_receipts))
-            .min(self.canvass.poll.owners.len());
+            .min(able_owners);
         if !shares_receipts && holders.len() >= wanted {
             return None;
         }
