@@ -696,7 +696,7 @@ def follow(seed, out, serving, begun, drain):
                     sum(it["readers"] for it in jobs) >= 5 and begun.set()
                 cursor = op["ans"]["cursor"]
                 for change in op["ans"]["changes"]:
-                    change.pop("context"), change.pop("changed_at"), change.pop("checked_out", None)
+                    change.pop("context"), change.pop("changed_at")
                     states = job["carts"].setdefault(change.pop("cart"), [])
                     states[:] = [it for it in states[-4:] if it is not states[-1] or it[3] != change] + [[op["t0"], op["t1"], op["node"], change]]
                 caught_up = op["t0"] if op["ans"]["caught_up"] else caught_up

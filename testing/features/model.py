@@ -96,6 +96,8 @@ class Shop:
 
     def __init__(self, keys):
         self.lines, self.deadlines, self.seen, self.done, self.ends = {k: {} for k in keys}, dict.fromkeys(keys), {}, {}, {}
+        # For each cart that has been emptied, whether a take was the last to do so.
+        self.were_sold: dict[str, bool] = {}
         # The carts that a merge emptied while they had a deadline, and those of them that a merge has filled again.
         self.merged_away, self.merged_back = set(), set()
         # For each line that `max` or `plain` has put behind the shopper's: her writes at the time, its quantity, and whether by `max`.
@@ -190,3 +192,4 @@ class Shop:
             if not self.lines[k]:
                 self.deadlines[k] = None
                 self.ends.update({k: "delete"} if k in had else {})
+                self.were_sold.update({k: word == "take"} if k in had else {})

@@ -1,7 +1,7 @@
 //! What a checkout has taken out of a cart. The cart keeps that for a while, so that a retry is given the same lines.
 //!
 //! ```text
-//! taking = tag until:8 request:16 [ballot] [length (lane start units)*] [row]
+//! taking = [sale] tag until:8 request:16 [ballot] [length (lane start units)*] [row]
 //! ```
 //!
 //! One that hides its lines lists their dots in front of them, since each read and write of the cart needs those. It leaves the row
@@ -19,6 +19,7 @@
 
 mod ballots;
 mod caveats;
+mod sales;
 mod selection;
 
 use std::cell::LazyCell;
@@ -29,6 +30,7 @@ use crate::{Assignment, Change, Dot, MOVES_FIELD, Plan, Row, Span, TAKINGS_FIELD
 use crate::{Dots, Lane, details_of, is_item};
 pub use ballots::{Ballot, Rival, Standing};
 pub(crate) use caveats::Caveats;
+use sales::Sale;
 pub use selection::Selection;
 
 /// A retry may come after two minutes, and then take a while.
@@ -55,6 +57,7 @@ pub struct Taking<'a> {
     lines: &'a [u8],
     /// Its write has left the lines live.
     hides: bool,
+    sale: Sale<'a>,
 }
 
 /// What the attempts at one request have taken.
@@ -125,7 +128,8 @@ impl<'a> Taking<'a> {
     }
 
     fn decode(dots: Span, stored: &'a [u8]) -> Option<Self> {
-        let (tag, rest) = stored.split_first()?;
+        let (sale, rest) = Sale::decode(stored)?;
+        let (tag, rest) = rest.split_first()?;
         let (until, rest) = rest.split_first_chunk()?;
         let (request, rest) = rest.split_first_chunk()?;
         let (ballot, mut rest) = match *tag {
@@ -146,6 +150,7 @@ impl<'a> Taking<'a> {
             listed,
             lines,
             hides: *tag != ENDING_TAG,
+            sale,
         })
     }
 
@@ -300,13 +305,14 @@ impl<'a> Taking<'a> {
         }
     }
 
-    /// The dots of those that no retry can need once `now` has truly come, and of the lines that they hide, as dead. `cart` must be
-    /// as it is stored.
+    /// The dots of those that no retry can need once `now` has truly come, and of the lines that they hide, as dead, with their
+    /// sale mark. `cart` must be as it is stored.
     pub fn spent(cart: &'a Row, now: Timestamp) -> Row {
         let all = Self::sorted_in(cart);
         let is_spent = |attempts: &[Self]| Self::needed_until(attempts) < Some(now);
         let spent = Self::by_request(&all).filter(|it| is_spent(it)).flatten();
-        let records = Row::killing(spent.map(|it| it.dots));
+        let records =
+            Row::killing(spent.flat_map(|it| it.sale.mark().into_iter().chain([it.dots])));
         match records.is_empty() || !cart.has_hiding_takings() {
             true => records,
             false => records.merge(&Self::hidden(cart, is_spent)),

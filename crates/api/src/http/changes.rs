@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use cartwheel_protocol::{End, Fate, Found, Read};
+use cartwheel_protocol::{End, Found, Read};
 use cartwheel_ring::Key;
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
@@ -67,7 +67,7 @@ struct ChangedCart<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     cart_base64: Option<String>,
     cause: Cause,
-    /// A checkout was among the changes that emptied it. Absent if not.
+    /// It was last emptied by a checkout. Absent if not.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     #[schema(required = false)]
     checked_out: bool,
@@ -178,7 +178,7 @@ impl<'a> ChangedCart<'a> {
             cart_base64: is_binary.then(|| BASE64_STANDARD.encode(key.name())),
             cause: *cause,
             checked_out: matches!(cause, Cause::Delete)
-                && named.ends.iter().any(Fate::is_a_checkout),
+                && End::is_a_checkout(&named.ends, &found.decoded),
             changed_at: named.time.0.cast_signed(),
             contents: match cause {
                 Cause::Expiry => Cart::expired(store, key, found),

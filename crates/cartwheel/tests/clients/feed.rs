@@ -442,6 +442,44 @@ fn a_reader_can_follow_one_prefix_and_tell_a_checkout_from_an_emptied_cart() -> 
     })
 }
 
+#[test]
+fn checked_out_tells_how_a_cart_was_last_emptied() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let (mut redis, mut reader) = (redis(&cluster)?, Reader::begin(&mut cluster, "")?);
+    let mut tells_after = |commands: &[&str], checked_out: Value| {
+        commands
+            .iter()
+            .try_for_each(|it| redis.call(it).map(drop))?;
+        let mut last = Value::Null;
+        cluster.wait_for("the last word", |cluster| {
+            let path = format!("/v1/changes?cursor={}", reader.cursor);
+            let page = cluster.client(NODE).get(&path)?.json()?;
+            reader.cursor = page["cursor"].as_str().unwrap().into();
+            let changes = page["changes"].as_array().unwrap();
+            if let Some(it) = changes.iter().find(|it| it["cart"] == "ada") {
+                last = json!([it["cause"], it["checked_out"]]);
+            }
+            ensure!(
+                page["caught_up"] == true && last == json!(["delete", checked_out]),
+                "{last}"
+            );
+            Ok(())
+        })
+    };
+    let (add, sold) = ("HINCRBY ada mug 1", json!(true));
+    tells_after(&[add, "CART.TAKE ada ID 1"], sold.clone())?;
+    tells_after(&["CART.MERGE bob ada ID login"], sold.clone())?;
+    tells_after(&[add, "CART.TAKE ada ID 2", add, "DEL ada"], Value::Null)?;
+    tells_after(&[add, "CART.TAKE ada ID 3", "DEL ada"], sold)?;
+    let in_part = [
+        add,
+        "HSET ada pen 1",
+        "CART.TAKE ada ID 4 ITEMS 1 mug",
+        "HDEL ada pen",
+    ];
+    tells_after(&in_part, Value::Null)
+}
+
 /// A checkout leaves its lines in the row twice, for five minutes.
 #[test]
 fn a_cart_that_is_too_large_for_a_batch_does_not_stop_the_feed() -> Result<()> {

@@ -500,6 +500,11 @@ impl Checkout {
             time_of(found, door.timestamp()),
         );
         let answer = Taking::adding(stored, &self.request, None, lines, now);
+        let answer = match door.level() < Level::V14 || Taking::has_answer_to(stored, &self.request)
+        {
+            true => answer,
+            false => answer.map(|it| Taking::noting_a_sale(it, lines, &found.decoded, stored)),
+        };
         self.removal(found, lines, [records].into_iter().chain(answer).collect())
     }
 

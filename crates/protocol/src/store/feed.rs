@@ -221,7 +221,11 @@ impl Store {
         let stored = || self.keys.peek(id).map_or(&[][..], |it| it.bytes());
         let decoded = || Row::decode(stored()).unwrap_or_default().into();
         if key.space() == Space::Cart
-            && let Some(fate) = Fate::of(|| old.cloned().unwrap_or_else(decoded), new)
+            && let Some(fate) = Fate::of(
+                || old.cloned().unwrap_or_else(decoded),
+                new,
+                self.feed.level,
+            )
         {
             self.feed.note(key, fate);
         }

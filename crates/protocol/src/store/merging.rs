@@ -105,6 +105,10 @@ impl Store {
             row.merge_in(&epitaph.saving());
             changed = true;
         }
+        if let Some(mark) = row.sale_mark_owed() {
+            row.merge_in(&mark);
+            changed = true;
+        }
         if !(row.receipts().is_empty() && incoming.receipts().is_empty()) {
             let receipts = row.receipts().or(&parcel.receipts.dots());
             changed |= receipts != *row.receipts();

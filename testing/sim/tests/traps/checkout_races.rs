@@ -1,6 +1,7 @@
 //! However a checkout interleaves with a merge or another checkout, in whatever data center, each line ends in one place.
 
 mod cuts;
+mod sales;
 
 use std::cell::RefCell;
 

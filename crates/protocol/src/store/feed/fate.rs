@@ -12,6 +12,7 @@ use cartwheel_expiry::records::{DESTROYED, FIELDS, Lapse, Record};
 use cartwheel_expiry::timeline::Timeline;
 use serde::{Deserialize, Serialize};
 
+use crate::Level;
 use crate::expiry::{shown_expiries, unexpired};
 
 /// What became of a cart in one copy.
@@ -22,7 +23,8 @@ pub enum Fate {
     Emptied,
     /// With the encoded row that has its last lines, and its epitaph.
     Expired(Bytes),
-    /// It was emptied. With an encoded row that has its epitaph, and a dot in the checkouts' field if one of those has sold a line.
+    /// It was emptied. With an encoded row that has its epitaph and its sale mark. Below level 14 it has a dot in the checkouts'
+    /// field if one of those has just sold a line.
     Ended(Bytes),
     /// It has ended, but this copy missed too much to say how, or lacks its name. Only another owner's list has it.
     Unlisted,
@@ -38,7 +40,11 @@ pub enum End {
 }
 
 impl Fate {
-    pub(super) fn of(old: impl FnOnce() -> Arc<Row>, new: &Row) -> Option<Self> {
+    pub(super) fn of(
+        old: impl FnOnce() -> Arc<Row>,
+        new: &Row,
+        level: Option<Level>,
+    ) -> Option<Self> {
         if shows_a_line(new) {
             return Some(Self::Written);
         }
@@ -55,10 +61,17 @@ impl Fate {
             if !destroyed.is_empty() && Epitaph::saved_in(new).is_none() {
                 return Self::of_an_old_sweep(old, new, &destroyed);
             }
-            let is_an_end = showed || has_news || before.expiry().is_some();
-            let sale = Taking::has_sold_since(new, old)
-                .then(|| Row::live(TAKINGS_FIELD, Span::named_after(TAKINGS_FIELD)));
-            let ended = || epitaph.saving().merge(&sale.unwrap_or_default());
+            let is_an_end = showed
+                || has_news
+                || before.expiry().is_some()
+                || new.was_checked_out() != old.was_checked_out();
+            let sale = || match new.was_checked_out() {
+                None if level < Some(Level::V14) && Taking::has_sold_since(new, old) => {
+                    Row::live(TAKINGS_FIELD, Span::named_after(TAKINGS_FIELD))
+                }
+                _ => new.sale_mark(),
+            };
+            let ended = || epitaph.saving().merge(&sale());
             return is_an_end.then(|| Self::Ended(ended().encode().into()));
         };
         let is_swept = |row| Epitaph::saved_in(row).and_then(Epitaph::expiry) == Some(end);
@@ -110,11 +123,6 @@ impl Fate {
         }
     }
 
-    /// Whether a checkout was among the changes that emptied the cart.
-    pub fn is_a_checkout(&self) -> bool {
-        matches!(self, Self::Ended(row) if Row::decode(row).is_ok_and(|it| it.has_line(TAKINGS_FIELD)))
-    }
-
     pub fn bytes(&self) -> usize {
         match self {
             Self::Written | Self::Emptied | Self::Unlisted | Self::Inherited(..) => 0,
@@ -156,6 +164,17 @@ impl End {
             }
             _ => later,
         })
+    }
+
+    /// Whether a checkout was the last to empty a key with these entries, whose read has `found` this row. One below level 14 has left
+    /// no mark, so then only the entries tell.
+    pub fn is_a_checkout(fates: &[Fate], found: &Row) -> bool {
+        let listed = fates.iter().filter_map(|it| match it {
+            Fate::Ended(row) => Row::decode(row).ok(),
+            _ => None,
+        });
+        let all = listed.fold(found.sale_mark(), |all, it| all.merge(&it));
+        (all.was_checked_out()).unwrap_or_else(|| all.has_line(TAKINGS_FIELD))
     }
 }
 

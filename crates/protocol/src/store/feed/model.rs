@@ -2,7 +2,6 @@
 
 use cartwheel_causal::{
     Attempt, Change, ELEMENTS, MEMBERS, SCORED_MEMBERS, STRING_FIELD, Step, Taking, field_under,
-    makes_a_key,
 };
 use cartwheel_expiry::timeline::Timeline;
 use cartwheel_expiry::{DEADLINE, Deadline, Evidence};
@@ -86,12 +85,21 @@ impl World {
         self.write(vec![Change::Set { field, value }]);
     }
 
-    fn remove(&mut self, count: usize, mut changes: Vec<Change>) {
+    fn check_out(&mut self, count: usize) {
+        let now = Timestamp(self.now);
+        let shown = Timeline::at(&self.row, now).shown();
+        let lines = shown.only_fields(self.lines.iter().take(count).map(|it| &it[..]));
+        let answer = Taking::recording(&u128::from(self.now).to_be_bytes(), &lines, now);
+        let answer = Taking::noting_a_sale(answer, &lines, &shown, &self.row);
+        self.remove(count, vec![answer], "checked out");
+    }
+
+    fn remove(&mut self, count: usize, mut changes: Vec<Change>, word: &str) {
         self.read(Evidence::None);
         let mut fields = Vec::from_iter(self.lines.iter().take(count).cloned());
         if fields.len() == self.lines.len() {
             fields.push(DEADLINE.into());
-            self.end("delete".into());
+            self.end(word.into());
         }
         self.lines.retain(|it| !fields.contains(it));
         changes.extend(fields.iter().map(|it| Change::Remove {
@@ -115,7 +123,7 @@ impl World {
             }
         }
         self.end("delete".into());
-        self.remove(0, Vec::new());
+        self.remove(0, Vec::new(), "delete");
     }
 
     fn wait(&mut self) {
@@ -169,8 +177,8 @@ impl World {
         );
     }
 
-    fn step(&mut self, kind: u8) {
-        let choice = self.random.u8(..18);
+    fn step(&mut self, kind: u8, choices: u8) {
+        let choice = self.random.u8(..choices);
         self.story.push(format!("step {choice} at {}", self.now));
         match choice {
             0..3 => self.put(kind),
@@ -181,14 +189,11 @@ impl World {
                 let deadline = Deadline::At(Timestamp(end));
                 self.save(delta(&self.row, now, |it| vec![it.assigning(deadline)]));
             }
-            6 => self.remove(1, Vec::new()),
-            7 => {
-                let shown = Timeline::at(&self.row, Timestamp(self.now)).shown();
-                let lines = shown.only_fields(shown.fields_under(&[]).filter(|it| makes_a_key(it)));
-                let request = u128::from(self.now).to_be_bytes();
-                let taking = Taking::recording(&request, &lines, Timestamp(self.now));
-                self.remove(usize::MAX, vec![taking]);
-            }
+            6 => self.remove(1, Vec::new(), "delete"),
+            7 => self.check_out(usize::MAX),
+            18 => self.check_out(1),
+            // The records of checkouts last for five minutes.
+            19 => (0..31).for_each(|_| self.wait()),
             8 => {
                 self.read(Evidence::None);
                 self.end("delete".into());
@@ -209,7 +214,7 @@ impl World {
 
 #[test]
 fn the_last_word_on_a_key_is_its_true_last_state_and_cause() {
-    for seed in 0..CASES {
+    for seed in 0..2 * CASES {
         let mut world = World {
             random: fastrand::Rng::with_seed(seed),
             now: 1_000_000,
@@ -224,7 +229,8 @@ fn the_last_word_on_a_key_is_its_true_last_state_and_cause() {
             story: vec![format!("seed {seed}")],
         };
         let kind = [0, 0, 1, ELEMENTS, MEMBERS, SCORED_MEMBERS][seed as usize % 6];
-        (0..world.random.u8(4..40)).for_each(|_| world.step(kind));
+        let choices = if seed < CASES { 18 } else { 20 };
+        (0..world.random.u8(4..40)).for_each(|_| world.step(kind, choices));
         world.owners.push(Owner::new());
         world.repair(3);
         while world.random.bool() {

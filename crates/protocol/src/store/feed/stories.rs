@@ -112,6 +112,7 @@ pub fn last_word(fates: &[Fate], row: &Row) -> Option<String> {
     }
     Some(match End::among(fates, Epitaph::if_known(row))? {
         End::Expired(last) => words_for(last.fields_under(&[]).filter(|it| makes_a_key(it))),
+        End::Emptied if End::is_a_checkout(fates, &shown) => "checked out".into(),
         End::Emptied => "delete".into(),
     })
 }
