@@ -437,7 +437,10 @@ impl Attempt {
             dropped = among(&dropped, &Row::merge_all(&mut Vec::from_iter(claimed)));
         }
         let unwanted = self.unwanted(cart, lines, ours, &whole);
-        let graft = whole.without(&whole.dead()).without(&unwanted);
+        // Details go nowhere without a unit of their line.
+        let is_lone = |it: &&[u8]| item_detailed_by(it).is_some_and(|item| !lines.has_line(item));
+        let lone = whole.only_fields(whole.fields_under(&[]).filter(is_lone));
+        let graft = whole.without(&lone).without(&unwanted);
 
         let leaving = lines.before(&self.staying(cart, lines, ours));
         let staying = lines.before(&leaving);

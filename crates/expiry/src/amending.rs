@@ -282,13 +282,15 @@ impl Review<'_> {
                 || (own.is_none() && !cart.has_line(|_| true))
                 || Lifetime::all_in(&others).any(|(_, it)| it.outlasts(&renewal.lifetime));
         } else if !self.delta.has_line(DEADLINE) {
-            // Another attempt at it was stored in time, and may have been answered. Its lines may since have been all that kept the deadline.
+            // Another attempt at it was stored in time, and may have been answered.
             let was_in_time = |own: Stamp| {
                 !is_slow
-                    && (cart.last_end() > Some(later(own.made, SKEW)) || cart.would_take(own))
+                    && cart.last_end() > Some(later(own.made, SKEW))
                     && lines(self.delta).all(|(dots, _)| before.has_seen(dots))
             };
-            if own.is_some_and(was_in_time) {
+            // Or its lines have since been all that kept the deadline.
+            let keeps_it = |(dots, it)| self.delta.has_seen_any(dots) && cart.would_take(it);
+            if own.is_some_and(|own| was_in_time(own) || lines(before).any(keeps_it)) {
                 return correction;
             }
             self.join(&cart, own, &mut correction);

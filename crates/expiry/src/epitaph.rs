@@ -51,6 +51,11 @@ impl Epitaph {
         self > Self::EMPTIED
     }
 
+    /// Whether it tells of the deadline at that time.
+    pub(super) fn names(self, end: Timestamp) -> bool {
+        self.with(0) == Self::expired_at(end)
+    }
+
     pub fn saved_in(row: &Row) -> Option<Self> {
         let times = row.spans().take_while(|it| it.lane <= Lane::EPITAPH);
         let last = times.last().filter(|it| it.lane == Lane::EPITAPH);

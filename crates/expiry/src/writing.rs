@@ -16,7 +16,7 @@ use super::signs::settled;
 use super::stamping::{birth_to_join, lines};
 use super::steps::listed_traces;
 use super::timeline::{Timeline, just_after};
-use super::{Calm, Clocks, Deadline};
+use super::{Calm, Clocks, Deadline, Epitaph};
 
 /// When a read was made, and what it knew of the cart's past. A write with that read's context goes by it.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -144,6 +144,11 @@ impl Moment {
     /// The dots that have expired.
     pub fn hidden(&self) -> &Row {
         &self.hidden
+    }
+
+    /// Whether the key's last cart to expire did so at just that time. `shown` is the row that the read showed.
+    pub fn has_expired_at(&self, shown: &Row, end: Timestamp) -> bool {
+        self.lapsed == Some(end) || Epitaph::saved_in(shown).is_some_and(|it| it.names(end))
     }
 
     /// A row in which the records of checkouts and their lines are as they are stored. `shown` is the row that the read showed.

@@ -145,6 +145,8 @@ pub struct Write {
     /// The same for any write to a cart that has no `lifetime` or `turn`, from a read that the node makes.
     /// No node stores the changes without it, and a retry of the write gives no other.
     pub expires_in: Option<Duration>,
+    /// The deadline to give instead. [`Self::expires_in`] then only tells a retry from another request.
+    pub fixed_deadline: Option<Deadline>,
     /// Asked before a deadline is saved: after any read for `expires_in`, and again as its dots come.
     pub is_still_wanted: Option<StillWanted>,
     /// The driver fills it in, if the write [assigns](Self::assigns) anything and its client has left it at 0.
@@ -170,6 +172,7 @@ impl Write {
             lifetime: None,
             vouching: None,
             expires_in: None,
+            fixed_deadline: None,
             is_still_wanted: None,
             timestamp: Timestamp::default(),
         }

@@ -1,7 +1,7 @@
 //! `/v1/carts/KEY/deadline`.
 //!
 //! Like Redis's `EXPIRE`, each request is a read followed by a write with that read's context. So a repeat acts on the cart
-//! as it is by then, and no idempotency key can make it count once.
+//! as it is by then. One with an idempotency key is saved as an `expires_in` is, under a receipt, and its repeat moves no deadline.
 
 mod apart;
 
@@ -12,17 +12,18 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
-use cartwheel_causal::{Change, Row};
+use cartwheel_causal::{Change, Row, Timestamp};
 use cartwheel_commands::When;
 use cartwheel_protocol::{Deadline, Edit, Evidence, Found, Read, Refusal, Write};
 use cartwheel_ring::{Key, Space};
+use cartwheel_runtime::clock;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::extract::{self, IDEMPOTENCY_KEY, Query, key_in};
 use super::parameters::{KeyPath, WriteQuery};
 use super::{Problem, Receipt, Reservation, problem_of};
-use crate::check::Wrong;
+use crate::check::{self, Wrong};
 use crate::lifetime::{check_renewal, now_of, write_with_lifetime};
 use crate::listener::Shared;
 use crate::presence::{Risk, confirm};
@@ -71,9 +72,14 @@ impl DeadlineReceipt {
 /// Have a cart expire
 ///
 /// It replaces the cart's deadline. Writes made after the deadline start a new cart, which has none.
-/// An `Idempotency-Key` is refused, since a repeat acts on the cart as it is by then.
+/// Without an `Idempotency-Key`, a repeat acts on the cart as it is by then.
 #[utoipa::path(
-    put, path = "/v1/carts/{key}/deadline", tag = "carts", params(KeyPath, WriteQuery),
+    put, path = "/v1/carts/{key}/deadline", tag = "carts",
+    params(
+        KeyPath, WriteQuery,
+        ("Idempotency-Key" = Option<String>, Header, min_length = 1, max_length = 255, nullable = false,
+            description = "A retry that repeats this within two minutes moves no deadline"),
+    ),
     request_body(content = NewDeadline, example = json!({"seconds": 86400})),
     responses((status = 200, body = DeadlineReceipt, description = "Saved"), Problem),
 )]
@@ -109,7 +115,12 @@ pub async fn put_deadline(
 
 /// Keep a cart for good
 #[utoipa::path(
-    delete, path = "/v1/carts/{key}/deadline", tag = "carts", params(KeyPath, WriteQuery),
+    delete, path = "/v1/carts/{key}/deadline", tag = "carts",
+    params(
+        KeyPath, WriteQuery,
+        ("Idempotency-Key" = Option<String>, Header, min_length = 1, max_length = 255, nullable = false,
+            description = "A retry that repeats this within two minutes moves no deadline"),
+    ),
     responses((status = 200, body = DeadlineReceipt, description = "Saved"), Problem),
 )]
 pub async fn delete_deadline(
@@ -129,11 +140,8 @@ async fn replace_deadline(
     query: Query,
     when: Option<When>,
 ) -> Result<Json<DeadlineReceipt>, Problem> {
-    if head.headers.contains_key(IDEMPOTENCY_KEY) {
-        let advice = "a deadline takes no Idempotency-Key, since a repeat acts on the cart as it is by then; \
-            send it without one, and read the cart before you send it again";
-        return Err(Wrong::Syntax(advice.into()).into());
-    }
+    let id = extract::header(&head.headers, IDEMPOTENCY_KEY)?;
+    let id = id.map(check::idempotency_key).transpose()?;
     let (store, key) = (
         &shared.store,
         key_in(
@@ -148,6 +156,21 @@ async fn replace_deadline(
     };
     let began = Instant::now();
     let found = reservation.read(store, read).await?;
+    if let Some(id) = id {
+        let write = Write {
+            w: query.w,
+            idempotency_key: Some(id.to_vec().into()),
+            ..Write::of(key, Edit::Cart(Vec::new()))
+        };
+        let saved = save_deadline_once(store, reservation, write, &found, when).await;
+        return saved.map(Json).map_err(Problem::of_repeatable);
+    }
+    // The cart has expired then already, and what it has now came later.
+    if let Some(When::At(time)) = when
+        && (found.moment).has_expired_at(&found.decoded, Timestamp(time.unsigned_abs()))
+    {
+        return Ok(Json(DeadlineReceipt::of_no_change(&found)));
+    }
     Ok(Json(
         save_deadline(
             store,
@@ -160,6 +183,37 @@ async fn replace_deadline(
         )
         .await?,
     ))
+}
+
+/// Has a `write` with an idempotency key give the deadline. One that has passed expires the cart at once.
+async fn save_deadline_once(
+    store: &Store,
+    reservation: &Reservation,
+    mut write: Write,
+    found: &Found,
+    when: Option<When>,
+) -> Result<DeadlineReceipt, Failure> {
+    let millis;
+    (millis, write.fixed_deadline) = match when {
+        Some(When::In(millis @ 1..)) => (millis, None),
+        Some(When::In(_)) => (0, Some(Deadline::At(Timestamp(0)))),
+        Some(When::At(time)) => (time, Some(Deadline::At(Timestamp(time.unsigned_abs())))),
+        None => (i64::MAX, Some(Deadline::Never)),
+    };
+    let (key, lifetime) = (
+        write.key.clone(),
+        Duration::from_millis(millis.unsigned_abs()),
+    );
+    let (saved, expires_at) =
+        write_with_lifetime(store, reservation.client(), write, lifetime, b'H').await?;
+    let mut receipt = DeadlineReceipt::of_no_change(found);
+    receipt.degraded |= saved.degraded;
+    if !receipt.empty {
+        let now = i64::try_from(clock::timestamp().0).unwrap_or(i64::MAX);
+        receipt.expires_at = expires_at.filter(|it| *it > now);
+        receipt.token = Some(store.receipt(&key, &saved).0);
+    }
+    Ok(receipt)
 }
 
 /// Makes a write that gives its cart this `lifetime`.

@@ -159,23 +159,65 @@ fn over_http_a_deadline_is_set_shown_and_taken_away() -> Result<()> {
     Ok(())
 }
 
-/// Its client would take a resend for harmless, though it may delete what was added since, or undo a later renewal.
 #[test]
-fn a_deadline_request_with_an_idempotency_key_is_refused_and_writes_nothing() -> Result<()> {
+fn a_deadline_request_that_is_repeated_with_its_idempotency_key_moves_no_deadline() -> Result<()> {
     let cluster = three_nodes()?;
     let (mut redis, mut http) = (redis(&cluster)?, cluster.client(NODE));
-    redis.pipeline(&["HSET k mug 1", "EXPIRE k 6000"])?;
-    let before = redis.say("PEXPIRETIME k")?;
-    for (method, body) in [
-        ("PUT", r#"{"expires_at": 1}"#),
-        ("PUT", r#"{"seconds": 60}"#),
-        ("DELETE", ""),
-    ] {
-        let keyed = [("Idempotency-Key", "click-1")];
-        let response = http.send(method, "/v1/carts/k/deadline", &keyed, body.as_bytes())?;
-        assert_eq!(response.status, 400, "{method} {body}");
-        assert_eq!(redis.say("PEXPIRETIME k")?, before);
+    let requests = [
+        ("PUT", r#"{"expires_at": 1}"#, -2..=-2),
+        ("PUT", r#"{"seconds": 0}"#, -2..=-2),
+        ("PUT", r#"{"seconds": 600}"#, 300..=600),
+        (
+            "PUT",
+            r#"{"expires_at": 99000000000000}"#,
+            1 << 32..=i64::MAX,
+        ),
+        ("DELETE", "", -1..=-1),
+    ];
+    for (key, (method, body, lifetime)) in requests.into_iter().enumerate() {
+        let (path, keyed) = (
+            format!("/v1/carts/{key}/deadline"),
+            [("Idempotency-Key", "click-1")],
+        );
+        redis.pipeline(&[format!("HSET {key} mug 1"), format!("EXPIRE {key} 6000")])?;
+        http.send(method, &path, &keyed, body.as_bytes())?.json()?;
+        let left = redis.say(&format!("TTL {key}"))?[1..].parse()?;
+        assert!(lifetime.contains(&left), "{method} {body} left {left} s");
+        redis.pipeline(&[format!("HSET {key} pen 1"), format!("EXPIRE {key} 7000")])?;
+        let before = redis.say(&format!("PEXPIRETIME {key}"))?;
+        http.send(method, &path, &keyed, body.as_bytes())?.json()?;
+        assert_eq!(
+            redis.say(&format!("PEXPIRETIME {key}"))?,
+            before,
+            "{method} {body}"
+        );
+        assert_eq!(redis.say(&format!("HGET {key} pen"))?, "1");
     }
+    Ok(())
+}
+
+#[test]
+fn a_time_at_which_a_cart_has_expired_deletes_no_later_cart() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let (mut redis, mut http) = (redis(&cluster)?, cluster.client(NODE));
+    redis.call("HSET k mug 1")?;
+    let path = "/v1/carts/k/deadline";
+    let given = http
+        .send_json("PUT", path, &[], &json!({"seconds": 1}))?
+        .json()?;
+    cluster.wait_for("the cart to expire", |_| {
+        anyhow::ensure!(redis.say("EXISTS k")? == ":0");
+        Ok(())
+    })?;
+    redis.call("HSET k pen 1")?;
+    http.send_json(
+        "PUT",
+        path,
+        &[],
+        &json!({"expires_at": given["expires_at"]}),
+    )?
+    .json()?;
+    assert_eq!(redis.say("HGETALL k")?, "[pen 1]");
     Ok(())
 }
 

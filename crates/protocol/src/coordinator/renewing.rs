@@ -15,6 +15,7 @@ use crate::{Found, Time};
 #[derive(Clone)]
 pub(super) struct Renewing {
     pub lifetime: Duration,
+    fixed: Option<Deadline>,
     /// It assigns the deadline.
     plan: Plan,
     /// That of the look, if the deadline replaces those which it showed.
@@ -43,7 +44,7 @@ pub(super) struct Changes<'a> {
 
 impl Renewing {
     /// With no look it replaces no deadline, and so can only lengthen the cart's life. `agreed` had truly come when it began.
-    pub fn blind(lifetime: Duration, agreed: Timestamp) -> Self {
+    pub fn blind(lifetime: Duration, fixed: Option<Deadline>, agreed: Timestamp) -> Self {
         let mut moment = Moment::at(Some(Clocks {
             earliest: agreed,
             latest: agreed,
@@ -51,8 +52,9 @@ impl Renewing {
         }));
         moment.may_lack_the_cart = true;
         Self {
-            plan: assigning(&moment, lifetime),
+            plan: assigning(&moment, lifetime, fixed),
             lifetime,
+            fixed,
             context: None,
             dropped: Row::default(),
             shown: Arc::default(),
@@ -79,13 +81,13 @@ impl Renewing {
                 Some(old) => time_left(old, came.time) < lifetime,
             };
             if !only_lengthens {
-                self.plan = assigning(&Moment::at(moment.clocks), lifetime);
+                self.plan = assigning(&Moment::at(moment.clocks), lifetime, self.fixed);
                 return false;
             }
             moment.spares_unseen_carts = true;
         }
         let context = found.context();
-        self.plan = assigning(&moment, lifetime);
+        self.plan = assigning(&moment, lifetime, self.fixed);
         expiry::prepare(&mut self.plan, &context);
         self.context = Some(context);
         if left.is_empty() {
@@ -139,8 +141,12 @@ impl Renewing {
     }
 }
 
-fn assigning(moment: &Moment, lifetime: Duration) -> Plan {
-    Plan::of([moment.assigning(Deadline::after(lifetime, moment.clocks))])
+fn assigning(moment: &Moment, lifetime: Duration, fixed: Option<Deadline>) -> Plan {
+    // One that has long passed would come before the cart's earlier deadlines.
+    let just_passed =
+        (moment.clocks).map(|it| Deadline::At(Timestamp(it.earliest.0.saturating_sub(1))));
+    let fixed = fixed.and(fixed.max(just_passed));
+    Plan::of([moment.assigning(fixed.unwrap_or(Deadline::after(lifetime, moment.clocks)))])
 }
 
 fn time_left(deadline: Deadline, now: Timestamp) -> Duration {

@@ -139,6 +139,7 @@ impl Writer {
             lifetime,
             vouching,
             expires_in,
+            fixed_deadline,
             is_still_wanted,
             empties,
             carried,
@@ -180,7 +181,8 @@ impl Writer {
         let mut date = may_be_dated.then(|| local.time().time);
         plan.began = date;
         plan.date = date.take_if(|_| may_miss_a_merge(local, &key, w));
-        let renewing = expires_in.map(|it| Renewing::blind(it, local.agreement.time).into());
+        let renewing =
+            expires_in.map(|it| Renewing::blind(it, fixed_deadline, local.agreement.time).into());
         let mut writer = Self::new(ticket, plan, context, timestamp, stamping, renewing);
         writer.is_for_details = is_for_details;
         writer.is_for_deadline =

@@ -171,3 +171,28 @@ fn a_retry_leaves_the_guest_an_add_that_would_yield_to_its_own_first_copy() {
     run(&mut cluster, a, &login(plain_mugs())).unwrap();
     assert_eq!(in_the_end(&mut cluster), ["8 mug", "2 mug"]);
 }
+
+#[test]
+fn the_sweep_leaves_its_details_with_a_line_that_was_set_after_its_merge_stopped() {
+    let (mut cluster, [a, ..]) = cluster();
+    let (field, value) = (cartwheel_causal::details_of(b"mug"), "899 cents".into());
+    add(&mut cluster, a, GUEST, "mug", 4);
+    let price = Change::Set {
+        field: field.clone(),
+        value,
+    };
+    save(&mut cluster, a, cart(GUEST), None, price);
+    stop(&mut cluster, a, Terms::default(), 4);
+    let (seen, set) = (
+        crate::merges::read(&mut cluster, a, GUEST),
+        Change::assigning_number(b"mug"[..].into(), 2),
+    );
+    save(&mut cluster, a, cart(GUEST), Some(&seen), set);
+    assert_eq!(in_the_end(&mut cluster), ["2 mug", ""]);
+    let priced = [GUEST, ADA].map(|it| {
+        crate::merges::read(&mut cluster, a, it)
+            .decoded
+            .has_line(&field)
+    });
+    assert_eq!(priced, [true, false]);
+}

@@ -197,3 +197,21 @@ fn a_cart_that_is_checked_out_in_an_outage_leaves_at_most_forty_bytes() {
     let bytes = cluster.bytes_in_entries_with(a, &cluster.layout().hash_of(&cart("k")));
     assert!(bytes <= 40, "it has left {bytes} bytes");
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Only clocks could tell this from a run in which the add comes last, and must not get the price.
+    #[test]
+    #[should_panic = "the price is lost"]
+    fn a_unit_that_was_out_of_a_removals_reach_keeps_its_price() {
+        let (mut cluster, owners @ [a, _, c]) = priced_mug();
+        cut_off(&mut cluster, c);
+        save(&mut cluster, c, cart("k"), None, add(b"mug"));
+        edit(&mut cluster, a, vec![Change::Clear]);
+        assert!(
+            has_price_in_the_end(&mut cluster, owners),
+            "the price is lost"
+        );
+    }
+}
