@@ -30,7 +30,9 @@ Only the chosen ones were built.
 | Spare young chunks | An old chunk may be needed only by a young backup |
 | Keep the names on the node's disk | They go with the disk |
 | Pass over folders that cannot be read | One may be a real backup |
-| **A record in the bucket, and the listing too** | The record has the latest, and the listing those of 0.4.0 and any that were renamed. If the record cannot be read, nothing is pruned for an hour |
+| **A record in the bucket, and the listing too** | The record has the latest, and the listing those of 0.4.0 and any that were renamed. If the record cannot be read or replaced, a mark named after the hour stops pruning for one to two hours |
+
+At first a record that could not be replaced failed the upload. A tester showed that a store which locks objects without versions then took only one backup.
 
 Staging the copy under `.uploading` in the backup directory would have needed its own clearing at each start, with other nodes in the same folder. The cut is already private, and already cleared.
 

@@ -17,8 +17,10 @@ Pruning took every folder for a backup, and gave up at one that it could not ent
 
 ## Fix
 
-It passes over names that no backup can have. It passes over a folder that it may not enter only if its record is known to be complete and lacks that name. Anything else that it cannot read still stops it, since that may be a real backup. `cartwheel backup` then says why, and `cartwheel_backup_unpruned` is 1.
+It passes over `lost+found`. It passes over a folder that it may not enter only if its record is known to be complete and lacks that name. Anything else that it cannot read still stops it, since that may be a real backup. `cartwheel backup` then says why, and `cartwheel_backup_unpruned` is 1.
+
+At first it passed over every name that `cartwheel backup` refuses. A second tester renamed a backup to `monday (keep)`, and the next one deleted its chunks. Release 0.4.0 did the same to a name with an accent or a `%`, which it escaped twice.
 
 ## Test
 
-`a_backup_says_what_keeps_it_from_freeing_deleted_ones`.
+`a_backup_says_what_keeps_it_from_freeing_deleted_ones` and `a_backup_that_is_renamed_keeps_its_chunks`.

@@ -19,7 +19,8 @@ The two commands in the manual both exited with 0. The live cart was deleted, an
 
 `--key` leaves out a deadline that has passed, and says so. Moving it on by the age of the backup was rejected: a cart that had five minutes left would go again in five minutes.
 
-A deadline can also pass between the two commands. So the import of a file leaves a key alone if its line has expired and the key has a later deadline. It names those keys and fails. An expired line still deletes any other key.
+A deadline can also pass between the two commands. So the import of a file leaves a key alone if its line has expired and the key has a later deadline, or none. It names those keys and fails.
+At first a key with no deadline was still deleted, as the manual had said. A second tester lost a cart that had been made permanent, and a shopper's next cart.
 
 ## Test
 

@@ -17,11 +17,17 @@ A copy was restored without `--drill`, at an address that the original's nodes h
 
 ## Fix
 
-The node then asks all its seeds, and stays if more are silent than say so. A seed that refuses the connection does not count, since no node runs there. A node that stays keeps its writes, and its log names `--restored-as`.
+The node then asks all its seeds, and stays unless more say so than are out of reach. A node that stays keeps its writes, and its log names `--restored-as`.
+
+At first a tie was enough, and a seed that refused the connection did not count, since no node runs there. A second tester drew a node in through a firewall that rejects, through a seed that was restarting, and with two seeds.
+
+## Cost
+
+After a real restore, a machine with the old file needs `--restored-as` if half of its seeds are dead.
 
 ## What remains
 
-A node whose other seeds are stopped, or that has no more silent seeds than restored ones, is still drawn in. It hears exactly what it would after a real disaster, where it must join or strand its writes. Only the operator knows which it is, and `--drill` is how to say so.
+A node that has most of its seeds among the restored nodes, and reaches none of the original, is still drawn in. It hears exactly what it would after a real disaster, where it must join or strand its writes. Only the operator knows which it is, and `--drill` is how to say so.
 Making that the default would turn the same case into stranded writes after each real restore that was done by the earlier manual.
 
 ## Test

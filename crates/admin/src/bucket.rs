@@ -6,6 +6,7 @@
 //! URL/NAME/@cut                        the backup's id, which keeps another backup from taking its name
 //! URL/.chunks/CLUSTER/NODE/HASH        shared by that node's copies, so each sends only what is new
 //! URL/.chunks/CLUSTER/NODE@backups     the names of those copies, since a listing may be late
+//! URL/.chunks/CLUSTER/NODE/@doubt-HOUR that list may lack a backup of that hour
 //! ```
 //!
 //! Every call waits, on a runtime of its own. So no hashing or TLS is done on a node's thread.
@@ -31,7 +32,7 @@ use object_store::ClientConfigKey::Timeout;
 use object_store::ObjectStore;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Setting, Checksum};
 use object_store::local::LocalFileSystem;
-use object_store::path::Path as Place;
+use object_store::path::{Path as Place, PathPart};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
@@ -186,8 +187,13 @@ impl Bucket {
         Ok((bucket, last.clone()))
     }
 
+    /// The first part is taken as it is listed, since an operator may have given a backup any name.
     fn place(&self, parts: &[&str]) -> Place {
-        (parts.iter()).fold(self.root.clone(), |place, part| place.join(*part))
+        let parts = parts.iter().enumerate().map(|(depth, part)| {
+            let verbatim = PathPart::parse(part).ok().filter(|_| depth == 0);
+            verbatim.unwrap_or_else(|| PathPart::from(*part))
+        });
+        parts.fold(self.root.clone(), Place::join)
     }
 
     /// The names of the backups, or with a backup's name those of its nodes.
@@ -197,8 +203,7 @@ impl Bucket {
 
     async fn list_folders(&self, under: &[&str]) -> Result<Vec<String>> {
         let mut names = self.store.folders_in(&self.place(under)).await?;
-        // Such as a volume's `lost+found`.
-        names.retain(|it| cartwheel_runtime::check_name("", it).is_ok() && it != CHUNKS);
+        names.retain(|it| it != CHUNKS && it != "lost+found");
         Ok(names)
     }
 

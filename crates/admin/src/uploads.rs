@@ -47,7 +47,7 @@ impl Uploads {
         let url = self.url.as_str().trim_end_matches('/');
         let path = format!("{url}/{name}/{}", self.node);
         let send =
-            || (self.bucket()?).upload(copy, name, names, self.rows_in(copy)?, clock::timestamp());
+            || (self.bucket()?).upload(copy, name, names, self.rows_in(copy)?, clock::timestamp);
         let uploaded = send().with_context(|| format!("cannot upload to {path}"))?;
         let unpruned = uploaded.pruned.err().map(|it| format!("{it:#}"));
         self.is_unpruned.store(unpruned.is_some(), Relaxed);

@@ -3,6 +3,9 @@
 //! A listing may lack the latest backups, so each node keeps a [`Record`] of its own in the bucket, and reads their manifests by
 //! name. It also reads those that are listed, which an earlier release may have made, or an operator renamed.
 //! Nothing is deleted unless all of those could be read.
+//!
+//! If the record is lost, or the store refuses to replace it, the node leaves a mark of *doubt* instead, named after the hour.
+//! That stops pruning until listings have caught up.
 
 use std::collections::{BTreeSet, HashSet};
 
@@ -23,14 +26,9 @@ pub(super) struct Record {
     names: BTreeSet<String>,
     /// No other backup has one. So a folder that the node may not enter is someone else's.
     has_all: bool,
-    /// An earlier record was lost, and until then listings may not show all that it had.
-    in_doubt_until: u64,
-}
-
-impl Record {
-    pub fn add(&mut self, name: &str) {
-        self.names.insert(name.into());
-    }
+    /// It stands for one that could not be read.
+    #[serde(skip)]
+    is_lost: bool,
 }
 
 impl Bucket {
@@ -47,9 +45,36 @@ impl Bucket {
         Ok(record.body)
     }
 
-    pub(super) async fn keep_record(&self, copy: &Manifest, record: Record) -> Result<()> {
+    /// It lies among the chunks, and so is pruned once it is old.
+    fn place_of_doubt(&self, Manifest { cluster, node, .. }: &Manifest, time: u64) -> Place {
+        let mark = format!("@doubt-{}", time / MOST_LAG_MILLIS);
+        self.place(&[CHUNKS, cluster, node, &mark])
+    }
+
+    /// Makes sure that no later pruning overlooks the backup `name`.
+    pub(super) async fn record(
+        &self,
+        name: &str,
+        copy: &Manifest,
+        mut record: Record,
+        now: impl Fn() -> Timestamp,
+    ) -> Result<()> {
+        let doubt = async || {
+            let place = self.place_of_doubt(copy, now().0);
+            self.store.keep(&place, &"doubt".into()).await
+        };
+        if record.is_lost {
+            doubt().await?;
+        }
+        record.names.insert(name.into());
         let place = self.place_of_record(copy);
-        self.store.keep(&place, &Checked::encode(record)?).await
+        match self.store.keep(&place, &Checked::encode(record)?).await {
+            Ok(()) => Ok(()),
+            Err(error) => {
+                tracing::warn!("cannot replace {place}: {error:#}");
+                doubt().await
+            }
+        }
     }
 
     /// Spares the chunks of the `coming` copy too. Gives the node's record as it should now be, even if it fails.
@@ -61,7 +86,7 @@ impl Bucket {
             }
             Err(error) => {
                 let record = Record {
-                    in_doubt_until: now.0 + MOST_LAG_MILLIS,
+                    is_lost: true,
                     ..Record::default()
                 };
                 let place = self.place_of_record(coming);
@@ -71,10 +96,12 @@ impl Bucket {
     }
 
     async fn prune_by(&self, record: &mut Record, coming: &Manifest, now: Timestamp) -> Result<()> {
-        ensure!(
-            now.0 >= record.in_doubt_until,
-            "its list of its backups was lost within the last hour, and a later backup will free them"
-        );
+        for time in [now.0, now.0.saturating_sub(MOST_LAG_MILLIS)] {
+            ensure!(
+                (self.store.get(&self.place_of_doubt(coming, time)).await?).is_none(),
+                "it could not read or replace its list of its backups within the last two hours. A later backup will free them"
+            );
+        }
         let place = self.place(&[CHUNKS, &coming.cluster, &coming.node]);
         let mut surplus = HashSet::<String>::from_iter(self.store.objects_in(&place).await?);
         record.has_all |= surplus.is_empty();

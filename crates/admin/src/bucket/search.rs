@@ -41,6 +41,8 @@ struct Weather {
     /// For how many steps a new object is not listed.
     lag: u64,
     is_full: bool,
+    /// It replaces nothing.
+    is_locked: bool,
     archived: BTreeSet<Place>,
     /// When each object was first put.
     born: BTreeMap<Place, u64>,
@@ -117,6 +119,9 @@ impl ObjectStore for Unsteady {
             return refusal();
         }
         let is_new = !self.weather().born.contains_key(place);
+        if !is_new && self.weather().is_locked {
+            return refusal();
+        }
         let put = self.0.put_opts(place, bytes, options).await?;
         {
             let Weather {
@@ -207,6 +212,7 @@ impl History {
             failing: 0.0,
             lag: 0,
             is_full: false,
+            is_locked: false,
             archived: BTreeSet::new(),
             born: BTreeMap::new(),
         };
@@ -231,7 +237,7 @@ impl History {
         (files.iter()).try_for_each(|(path, bytes)| fs::write(copy.path().join(path), bytes))?;
         let (partitions, now) = (BTreeSet::new(), Timestamp(step * STEP_MILLIS));
         let rows = Rows { partitions, of: 1 };
-        let uploaded = (self.bucket).upload(copy.path(), name, ["shop", node], rows, now)?;
+        let uploaded = (self.bucket).upload(copy.path(), name, ["shop", node], rows, || now)?;
         self.saved.insert((name.into(), node), files);
         Ok(uploaded)
     }
@@ -316,6 +322,7 @@ impl History {
             _ => {
                 self.store.weather().failing = [0.0, 0.1, 0.5][self.random.random_range(0..3)];
                 self.store.weather().is_full = self.random.random_bool(0.1);
+                self.store.weather().is_locked = self.random.random_bool(0.15);
                 for node in NODES {
                     if self.random.random_bool(0.8) {
                         saved += usize::from(self.back_up(&name, node).is_ok());
@@ -329,6 +336,7 @@ impl History {
 
     fn calm(&self, steps: u64) {
         let mut weather = self.store.weather();
+        weather.is_locked = false;
         (weather.failing, weather.is_full, weather.step) = (0.0, false, weather.step + steps);
     }
 
@@ -341,7 +349,7 @@ impl History {
             .into_iter()
             .try_for_each(|it| self.back_up("first", it).map(drop))?;
         self.delete("first");
-        self.calm(MOST_LAG_MILLIS / STEP_MILLIS);
+        self.calm(2 * MOST_LAG_MILLIS / STEP_MILLIS);
         let mut needed = BTreeSet::new();
         for node in NODES {
             self.back_up("last", node)?.pruned?;
@@ -426,10 +434,22 @@ fn a_record_that_is_lost_stops_pruning_until_listings_have_caught_up() -> Result
     history.back_up("monday", NODES[0])?;
     let record = format!(".chunks/shop/{}@backups", NODES[0]).into();
     history.store.change(&record, Vec::clear);
-    for day in 0..5 {
+    for day in 0..8 {
         history.calm(1);
         let uploaded = history.back_up(&day.to_string(), NODES[0])?;
-        assert_eq!(uploaded.pruned.is_ok(), day == 4);
+        assert_eq!(uploaded.pruned.is_ok(), day == 7);
+    }
+    history.check()
+}
+
+#[test]
+fn a_bucket_that_replaces_nothing_takes_every_backup() -> Result<()> {
+    let mut history = History::new(0)?;
+    history.store.weather().lag = 3;
+    for day in 0..12 {
+        history.calm(1);
+        history.store.weather().is_locked = true;
+        history.back_up(&day.to_string(), NODES[0])?;
     }
     history.check()
 }

@@ -33,7 +33,7 @@ impl Bucket {
         name: &str,
         [cluster, node]: [&str; 2],
         holdings: Rows,
-        now: Timestamp,
+        now: impl Fn() -> Timestamp,
     ) -> Result<Uploaded> {
         let id = Bytes::from(fs::read(copy.join(BACKUP_ID_FILE))?);
         let place = self.place(&[CHUNKS, cluster, node]);
@@ -50,13 +50,12 @@ impl Bucket {
                 files: chunks::survey(copy).await?,
             };
             // First, since the bucket may be full.
-            let (mut record, pruned) = self.prune(&manifest, now).await;
+            let (record, pruned) = self.prune(&manifest, now()).await;
             if let Err(error) = &pruned {
                 tracing::warn!("cannot free the data of deleted backups: {error:#}");
             }
             chunks::keep(&self.store, &place, copy, &manifest.files).await?;
-            record.add(name);
-            self.keep_record(&manifest, record).await?;
+            self.record(name, &manifest, record, &now).await?;
             let holder = self.store.claim(&self.place(&[name, CUT]), &id).await?;
             ensure!(holder == id, TAKEN);
             let place = self.place(&[name, node, MANIFEST]);

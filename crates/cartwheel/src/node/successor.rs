@@ -1,7 +1,7 @@
 //! A node that finds no cluster asks its seeds whether that has been [restored](succession) under a new name.
 //!
-//! A restore may be a drill that was not marked as one, at an address that the original once had. So the node stays if more of its
-//! seeds are silent than say so, since those may be the original's, beyond a cut.
+//! A restore may be a drill that was not marked as one, at an address that the original once had. So the node stays unless more of its
+//! seeds say so than are out of reach, since those may be the original's.
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -61,17 +61,12 @@ pub async fn stop_on_news(
     None
 }
 
-/// Where a connection is refused, no node of the original runs.
+/// A seed that runs and has no answer, such as this node, counts for neither side.
 fn is_borne_out(name: &str, answers: &[io::Result<Option<String>>]) -> bool {
     let agrees = |it: &&io::Result<_>| matches!(it, Ok(Some(said)) if said == name);
     let errors = answers.iter().filter_map(|it| it.as_ref().err());
-    let silent = errors.filter(|it| {
-        !matches!(
-            it.kind(),
-            ErrorKind::ConnectionRefused | ErrorKind::ConnectionReset
-        )
-    });
-    answers.iter().filter(agrees).count() >= silent.count().max(1)
+    let out_of_reach = errors.filter(|it| it.kind() != ErrorKind::ConnectionReset);
+    answers.iter().filter(agrees).count() > out_of_reach.count()
 }
 
 async fn ask(

@@ -118,7 +118,7 @@ fn an_expired_line_deletes_no_cart_that_has_been_renewed() -> Result<()> {
     let complaint = import(&cluster, ["ada", "bob"].map(line).join("\n")).unwrap_err();
     assert_has(complaint, "left as they are");
     assert_eq!(redis.say("HEXISTS ada pen")?, ":1");
-    assert_eq!(redis.say("EXISTS bob")?, ":0");
+    assert_eq!(redis.say("HEXISTS bob pen")?, ":1");
     Ok(())
 }
 

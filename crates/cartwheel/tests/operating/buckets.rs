@@ -434,3 +434,20 @@ fn a_node_that_stops_or_dies_in_an_upload_neither_waits_for_it_nor_keeps_the_cop
     assert_eq!(copies(), 0);
     Ok(())
 }
+
+#[test]
+fn a_backup_that_is_renamed_keeps_its_chunks() -> Result<()> {
+    let (cluster, bucket, url) = one_node_with_a_folder_for_a_bucket()?;
+    let shop = bucket.path().join("shop");
+    cluster.client("east-1").add("ada", "mug", 1)?.json()?;
+    fs::rename(
+        shop.join(back_up(&cluster, "monday")?),
+        shop.join("déjà [100%]"),
+    )?;
+    back_up(&cluster, "tuesday")?;
+    assert_eq!(
+        exported_from(&cluster, &format!("{url}/déjà%20[100%25]"))?,
+        1
+    );
+    Ok(())
+}

@@ -227,28 +227,30 @@ fn a_drill_draws_no_new_node_away_from_the_original() -> Result<()> {
     Ok(())
 }
 
-/// One of three seeds is now a restore that was not called a drill. A new node starts while the original's other two are away.
-fn expect_it_to_stay_with_the_original(are_paused: bool) -> Result<()> {
+/// Some of the three seeds are now a restore that was not called a drill. A new node starts while the others are stopped.
+fn expect_it_to_stay_with_the_original(restored: usize) -> Result<()> {
     let mut cluster = Cluster::start(spec(1))?;
-    let backups = cluster.node("east-1").data_dir.join("backups");
-    let copy = cluster.dir().join("copy");
-    cluster.wait_for("a copy of east-1", |cluster| {
+    let names = cluster.names();
+    let (drill, original) = names.split_at(restored);
+    let backup = cluster.wait_for("a complete backup", |cluster| {
         let name = rand::random::<u32>().to_string();
-        cartwheel(cluster, &format!("backup {name}")).text()?;
-        Ok(fs::rename(backups.join(name).join("east-1"), &copy)?)
+        let taken = cartwheel(cluster, &format!("backup {name}")).json()?;
+        ensure!(taken["coverage"]["covers"] == "every_write");
+        Ok(name)
     })?;
-    let data_dir = destroy(&mut cluster)?;
-    restore(&copy, &data_dir).text()?;
-    cluster.restart("east-1")?;
-    let original = ["central-1", "west-1"];
-    original.iter().try_for_each(|it| match are_paused {
-        true => cluster.pause(it),
-        false => cluster.kill(it),
-    })?;
+    cluster.kill_all(&names)?;
+    for name in drill {
+        let (data_dir, old) = (
+            cluster.node(name).data_dir.clone(),
+            cluster.dir().join(format!("old-{name}")),
+        );
+        fs::rename(&data_dir, &old)?;
+        restore(&old.join("backups").join(&backup).join(name), &data_dir).text()?;
+        cluster.restart(name)?;
+    }
     let new = cluster.join("west")?;
-    joins(&mut cluster, &new)?;
-    if are_paused {
-        original.iter().try_for_each(|it| cluster.resume(it))?;
+    if !joins(&mut cluster, &new)? {
+        cluster.restart_all(original)?;
     }
     cluster.wait_for("it to join a cluster", |cluster| {
         ensure!(cluster.client(&new).status()?["founded"] == true);
@@ -261,13 +263,13 @@ fn expect_it_to_stay_with_the_original(are_paused: bool) -> Result<()> {
 
 #[test]
 fn a_new_node_that_cannot_hear_most_of_its_seeds_joins_no_restore_at_another() -> Result<()> {
-    expect_it_to_stay_with_the_original(true)
+    expect_it_to_stay_with_the_original(1)
 }
 
 mod known_issues {
     #[test]
     #[should_panic = "it has joined the restore"]
     fn a_new_node_whose_other_seeds_are_only_stopped_joins_no_restore() {
-        super::expect_it_to_stay_with_the_original(false).unwrap();
+        super::expect_it_to_stay_with_the_original(2).unwrap();
     }
 }

@@ -103,7 +103,7 @@ pub enum Outcome {
     Rejected(String),
 }
 
-/// What a record whose deadline has passed does to a key that has a later one.
+/// What a record whose deadline has passed does to a key that has a later one, or none.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Renewed {
     /// The record is the key's present state.

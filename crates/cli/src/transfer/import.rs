@@ -56,7 +56,7 @@ pub struct Report {
     pub deleted: usize,
     /// The same for those whose deadlines in a file have passed, or are about to.
     pub expired: usize,
-    /// The keys whose lines in a file have expired, but that have later deadlines in the cluster. They were left as they are.
+    /// The keys whose lines in a file have expired, but that live on in the cluster. They were left as they are.
     pub renewed: Examples,
     /// The writes that followed changes in Redis.
     pub changes_followed: usize,
@@ -118,7 +118,7 @@ impl Report {
         );
         ensure!(
             self.renewed.count == 0,
-            "the file's lines have expired, but the cluster has later deadlines, for {}\nThose keys were left as they \
+            "the file's lines have expired, but the cluster has later deadlines or none, for {}\nThose keys were left as they \
              are. To put one back, take expires_at out of its line. To delete it, leave only its key there",
             self.renewed
         );

@@ -137,10 +137,10 @@ impl Contents {
             .is_some_and(|deadline| deadline < clock.latest())
     }
 
-    /// Whether both have deadlines, and this one is later.
+    /// Whether it has something, and keeps that beyond the other's deadline.
     pub fn outlives(&self, other: &Self) -> bool {
-        let deadlines = self.expires_at.zip(other.expires_at);
-        deadlines.is_some_and(|(own, other)| own.saturating_sub(other) > DEADLINE_SLACK)
+        let [own, other] = [self, other].map(|it| it.expires_at.unwrap_or(u64::MAX));
+        !self.is_empty() && own.saturating_sub(other) > DEADLINE_SLACK
     }
 
     pub fn has_certainly_expired(&self, clock: &Clock) -> bool {
