@@ -34,6 +34,8 @@ Only the chosen ones were built.
 
 At first a record that could not be replaced failed the upload. A tester showed that a store which locks objects without versions then took only one backup.
 
+A node with no record, whose chunks are under an hour old, is in the same doubt. A tester had upgraded between the listing of a backup's chunks and of its manifest.
+
 Staging the copy under `.uploading` in the backup directory would have needed its own clearing at each start, with other nodes in the same folder. The cut is already private, and already cleared.
 
 ## The search

@@ -17,9 +17,10 @@ Pruning took every folder for a backup, and gave up at one that it could not ent
 
 ## Fix
 
-It passes over `lost+found`. It passes over a folder that it may not enter only if its record is known to be complete and lacks that name. Anything else that it cannot read still stops it, since that may be a real backup. `cartwheel backup` then says why, and `cartwheel_backup_unpruned` is 1.
+It passes over `lost+found`. It passes over a folder that it may not enter only if that was there before its first backup. Anything else that it cannot read still stops it, since that may be a real backup. `cartwheel backup` then says why, and `cartwheel_backup_unpruned` is 1.
 
 At first it passed over every name that `cartwheel backup` refuses. A second tester renamed a backup to `monday (keep)`, and the next one deleted its chunks. Release 0.4.0 did the same to a name with an accent or a `%`, which it escaped twice.
+It also passed over any closed folder that its record lacked, and so pruned a backup that had been renamed and given to root.
 
 ## Test
 

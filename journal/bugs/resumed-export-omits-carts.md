@@ -19,6 +19,8 @@ It [waited for saved writes](export-omits-carts.md) only when it began, though i
 
 It waits at each start, and keeps the stricter of the two findings on whom to hear.
 
+A second tester resumed one after the old deadlines of 1,000 renewed carts had passed, and the import left them out. No pass looked at deadlines. A record now takes the later one.
+
 ## Test
 
-`a_transfer_fails_while_saved_writes_may_be_out_of_reach`.
+`a_transfer_fails_while_saved_writes_may_be_out_of_reach` and `an_export_has_the_later_deadline_of_a_cart_that_is_renewed_meanwhile`.

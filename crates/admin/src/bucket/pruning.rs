@@ -17,16 +17,20 @@ use serde::{Deserialize, Serialize};
 use super::store::is_kept_out;
 use super::{Bucket, CHUNKS, Checked, Manifest, OnDamage};
 
+const DOUBT: &str = "@doubt-";
 /// No listing is later than this.
 pub(super) const MOST_LAG_MILLIS: u64 = 3_600_000;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Record {
     /// The backups that may have a copy of this node. Each is added before its manifest is written.
     names: BTreeSet<String>,
-    /// No other backup has one. So a folder that the node may not enter is someone else's.
-    has_all: bool,
-    /// It stands for one that could not be read.
+    /// The folders that the node could not enter before it had any copy. Any other may be a backup that was renamed.
+    strangers: BTreeSet<String>,
+    /// None has been stored.
+    #[serde(skip)]
+    pub is_new: bool,
+    /// It stands for one that could not be read, or for the latest backups of a release that kept none.
     #[serde(skip)]
     is_lost: bool,
 }
@@ -38,7 +42,10 @@ impl Bucket {
 
     async fn read_record(&self, copy: &Manifest) -> Result<Record> {
         let Some(stored) = self.store.get(&self.place_of_record(copy)).await? else {
-            return Ok(Record::default());
+            return Ok(Record {
+                is_new: true,
+                ..Record::default()
+            });
         };
         let record: Checked<Record> = serde_json::from_slice(&stored)?;
         ensure!(record.is_sound(), "it is damaged");
@@ -47,7 +54,7 @@ impl Bucket {
 
     /// It lies among the chunks, and so is pruned once it is old.
     fn place_of_doubt(&self, Manifest { cluster, node, .. }: &Manifest, time: u64) -> Place {
-        let mark = format!("@doubt-{}", time / MOST_LAG_MILLIS);
+        let mark = format!("{DOUBT}{}", time / MOST_LAG_MILLIS);
         self.place(&[CHUNKS, cluster, node, &mark])
     }
 
@@ -96,15 +103,13 @@ impl Bucket {
     }
 
     async fn prune_by(&self, record: &mut Record, coming: &Manifest, now: Timestamp) -> Result<()> {
-        for time in [now.0, now.0.saturating_sub(MOST_LAG_MILLIS)] {
-            ensure!(
-                (self.store.get(&self.place_of_doubt(coming, time)).await?).is_none(),
-                "it could not read or replace its list of its backups within the last two hours. A later backup will free them"
-            );
-        }
         let place = self.place(&[CHUNKS, &coming.cluster, &coming.node]);
-        let mut surplus = HashSet::<String>::from_iter(self.store.objects_in(&place).await?);
-        record.has_all |= surplus.is_empty();
+        let stored = self.store.objects_in(&place).await;
+        let is_young = |(_, time): &(_, u64)| time + MOST_LAG_MILLIS > now.0;
+        record.is_lost =
+            record.is_new && (stored.as_ref().ok()).is_none_or(|it| it.iter().any(is_young));
+        let mut surplus = HashSet::<String>::from_iter(stored?.into_iter().map(|(name, _)| name));
+        let is_first = record.is_new && surplus.is_empty();
         let mut spare = |copy: &Manifest| {
             (copy.files.iter().flat_map(|it| &it.chunks)).for_each(|it| _ = surplus.remove(it));
         };
@@ -118,11 +123,18 @@ impl Bucket {
             {
                 Ok(Some(copy)) => {
                     spare(&copy);
+                    record.strangers.remove(&name);
                     record.names.insert(name);
                 }
-                Ok(None) => _ = record.names.remove(&name),
+                Ok(None) => {
+                    record.strangers.remove(&name);
+                    record.names.remove(&name);
+                }
                 Err(error)
-                    if is_kept_out(&error) && record.has_all && !record.names.contains(&name) => {}
+                    if is_kept_out(&error) && (is_first || record.strangers.contains(&name)) =>
+                {
+                    record.strangers.insert(name);
+                }
                 Err(error) => {
                     return Err(error).with_context(|| {
                         format!("it cannot tell what the backup {name} needs. Make that readable, or delete it")
@@ -130,7 +142,16 @@ impl Bucket {
                 }
             }
         }
-        record.has_all = true;
+        if surplus.iter().all(|it| it.starts_with(DOUBT)) {
+            return Ok(());
+        }
+        for time in [now.0, now.0.saturating_sub(MOST_LAG_MILLIS)] {
+            ensure!(
+                !record.is_lost
+                    && (self.store.get(&self.place_of_doubt(coming, time)).await?).is_none(),
+                "its list of its backups may lack one of the last two hours. A later backup will free them"
+            );
+        }
         let surplus = Vec::from_iter(surplus.iter().map(|it| place.clone().join(&**it)));
         self.store.delete(&surplus).await
     }

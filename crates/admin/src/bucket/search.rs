@@ -44,6 +44,8 @@ struct Weather {
     /// It replaces nothing.
     is_locked: bool,
     archived: BTreeSet<Place>,
+    /// As another user's files are.
+    closed: BTreeSet<Place>,
     /// When each object was first put.
     born: BTreeMap<Place, u64>,
 }
@@ -151,6 +153,13 @@ impl ObjectStore for Unsteady {
         if self.weather().archived.contains(place) {
             return refusal();
         }
+        if self.weather().closed.contains(place) {
+            let source = std::io::Error::from(std::io::ErrorKind::PermissionDenied).into();
+            return Err(Error::Generic {
+                store: "unsteady",
+                source,
+            });
+        }
         self.0.get_opts(place, options).await
     }
 
@@ -214,6 +223,7 @@ impl History {
             is_full: false,
             is_locked: false,
             archived: BTreeSet::new(),
+            closed: BTreeSet::new(),
             born: BTreeMap::new(),
         };
         let store = Unsteady(Arc::default(), Arc::new(weather.into()));
@@ -452,4 +462,53 @@ fn a_bucket_that_replaces_nothing_takes_every_backup() -> Result<()> {
         history.back_up(&day.to_string(), NODES[0])?;
     }
     history.check()
+}
+
+#[test]
+fn a_backup_of_the_last_release_keeps_its_chunks_although_only_those_are_listed_yet() -> Result<()>
+{
+    let mut history = History::new(0)?;
+    history.store.weather().lag = 3;
+    history.back_up("monday", NODES[0])?;
+    let own = (history.store.all().into_iter()).filter(|it| it.as_ref().contains('@'));
+    own.for_each(|it| history.store.remove(&it));
+    history.calm(3);
+    let manifest = format!("monday/{}/{MANIFEST}", NODES[0]).into();
+    history.store.weather().born.insert(manifest, 3);
+    for name in ["tuesday", "wednesday"] {
+        assert!(history.back_up(name, NODES[0])?.pruned.is_err());
+        history.calm(1);
+    }
+    history.check()
+}
+
+#[test]
+fn only_a_folder_that_was_closed_before_the_first_backup_is_someone_elses() -> Result<()> {
+    let mut history = History::new(0)?;
+    let close = |history: &History, name: &str| {
+        let place = Place::from(format!("{name}/{}/{MANIFEST}", NODES[0]));
+        history
+            .store
+            .put(&place, "{}".into())
+            .now_or_never()
+            .unwrap()
+            .unwrap();
+        history.store.weather().closed.insert(place);
+    };
+    close(&history, "neighbour");
+    history.back_up("monday", NODES[0])?.pruned?;
+    history.delete("monday");
+    history.calm(1);
+    history.back_up("tuesday", NODES[0])?.pruned?;
+    let kept = history.places_of("tuesday", NODES[0])?;
+    history.delete("tuesday");
+    close(&history, "tuesday-kept");
+    history.calm(20);
+    assert!(history.back_up("wednesday", NODES[0])?.pruned.is_err());
+    let all = history.store.all();
+    assert!(
+        kept.iter()
+            .all(|it| it.filename() == Some(MANIFEST) || all.contains(it))
+    );
+    Ok(())
 }

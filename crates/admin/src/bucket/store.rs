@@ -152,10 +152,13 @@ impl Store {
         .await
     }
 
-    /// The names of the objects in a folder. Like every listing, it may lack the latest.
-    pub async fn objects_in(&self, folder: &Place) -> Result<Vec<String>> {
-        let name = |it: object_store::ObjectMeta| it.location.filename().unwrap_or_default().into();
-        self.insist(async || all_of(self.objects.list(Some(folder)).map_ok(name)).await)
+    /// The objects in a folder, and when each was put, in milliseconds. Like every listing, it may lack the latest.
+    pub async fn objects_in(&self, folder: &Place) -> Result<Vec<(String, u64)>> {
+        let describe = |it: object_store::ObjectMeta| {
+            let time = it.last_modified.timestamp_millis().unsigned_abs();
+            (it.location.filename().unwrap_or_default().into(), time)
+        };
+        self.insist(async || all_of(self.objects.list(Some(folder)).map_ok(describe)).await)
             .await
     }
 

@@ -54,6 +54,10 @@ impl Bucket {
             if let Err(error) = &pruned {
                 tracing::warn!("cannot free the data of deleted backups: {error:#}");
             }
+            // Or the chunks of a first upload that fails would pass for an earlier release's.
+            if record.is_new {
+                self.record(name, &manifest, record.clone(), &now).await?;
+            }
             chunks::keep(&self.store, &place, copy, &manifest.files).await?;
             self.record(name, &manifest, record, &now).await?;
             let holder = self.store.claim(&self.place(&[name, CUT]), &id).await?;

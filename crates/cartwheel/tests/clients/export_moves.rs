@@ -78,15 +78,35 @@ fn an_export_has_a_line_that_moves_twice() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn an_export_has_a_line_that_leaves_a_cart_which_gains_another_in_the_last_pass() -> Result<()> {
+    let third = ["CART.MERGE FIRST LAST ITEMS 1 mug", "HINCRBY LAST pen 1"];
+    let exported = export_with(&[&["PING"], &["PING"], &third])?;
+    assert_eq!(exported.matches("mug").count(), 1, "{exported}");
+    Ok(())
+}
+
+#[test]
+fn an_export_has_the_later_deadline_of_a_cart_that_is_renewed_meanwhile() -> Result<()> {
+    let exported = export_with(&[
+        &["PEXPIREAT LAST 4000000000000"],
+        &["PEXPIREAT LAST 5000000000000"],
+    ])?;
+    assert!(exported.contains("5000000000000"), "{exported}");
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
     #[should_panic = "the mug is in 0 carts"]
-    fn an_export_has_a_line_that_leaves_a_cart_which_gains_another_in_the_last_pass() {
-        let third = ["CART.MERGE FIRST LAST ITEMS 1 mug", "HINCRBY LAST pen 1"];
-        let exported = export_with(&[&["PING"], &["PING"], &third]).unwrap();
-        let carts = exported.matches("mug").count();
+    fn an_export_has_a_line_that_moves_twice_to_a_cart_which_loses_another() {
+        let exported = export_with(&[
+            &["CART.MERGE {FIRST}later LAST ITEMS 1 mug"],
+            &["CART.MERGE FIRST {FIRST}later", "HDEL FIRST note"],
+        ]);
+        let carts = exported.unwrap().matches("mug").count();
         assert!(carts == 1, "the mug is in {carts} carts");
     }
 

@@ -235,12 +235,18 @@ fn copy(
 fn finish(cluster: &Cluster, partial: &Path, records: usize, revised: &Path) -> Result<Revision> {
     let second = make_pass(cluster, partial, records, Taking::Changes, revised)?;
     let again = revised.with_added_extension("again");
-    let third = make_pass(cluster, revised, second.records, Taking::OnlyGains, &again)
-        .inspect_err(|_| _ = fs::remove_file(&again))?;
+    let third = make_pass(
+        cluster,
+        revised,
+        second.records,
+        Taking::OnlyGains(&second.dropped),
+        &again,
+    )
+    .inspect_err(|_| _ = fs::remove_file(&again))?;
     fs::rename(again, revised)?;
     Ok(Revision {
-        records: third.records,
         changed: second.changed.max(third.changed),
+        ..third
     })
 }
 

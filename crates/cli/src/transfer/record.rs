@@ -97,8 +97,13 @@ impl Contents {
 
     /// Whether it has a line, a unit, a string, a member or an element that `earlier` lacks.
     pub fn has_gained_on(&self, earlier: &Self) -> bool {
+        !self.gains_on(earlier).is_empty()
+    }
+
+    /// The names of those lines, and those values.
+    pub fn gains_on<'a>(&'a self, earlier: &'a Self) -> Vec<&'a Blob> {
         let number = |blob: &Blob| str::from_utf8(&blob.0).ok()?.parse::<i64>().ok();
-        let is_gain = |(field, new): (&Blob, &Blob)| {
+        let is_gain = |&(field, new): &(&Blob, &Blob)| {
             (earlier.fields.get(field)).is_none_or(|old| match number(old).zip(number(new)) {
                 Some((old, new)) => new > old,
                 None => new != old,
@@ -109,11 +114,12 @@ impl Contents {
             list.iter()
                 .for_each(|it| *surplus.entry(it).or_default() += sign);
         }
-        self.fields.iter().any(is_gain)
-            || !self.set.is_subset(&earlier.set)
-            || (self.sorted_set.keys()).any(|it| !earlier.sorted_set.contains_key(it))
-            || surplus.values().any(|it| *it > 0)
-            || (self.string.is_some() && self.string != earlier.string)
+        (self.fields.iter().filter(is_gain).map(|(field, _)| field))
+            .chain(self.set.difference(&earlier.set))
+            .chain((self.sorted_set.keys()).filter(|it| !earlier.sorted_set.contains_key(it)))
+            .chain(surplus.into_iter().filter(|it| it.1 > 0).map(|it| it.0))
+            .chain(self.string.iter().filter(|_| self.string != earlier.string))
+            .collect()
     }
 
     /// Whether it has a quantity, details or a score that `earlier` lacks. Those may have been renamed onto the key.

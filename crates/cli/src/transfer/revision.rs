@@ -5,6 +5,7 @@
 //!
 //! What a key has lost beside a gain or a changed value may have moved behind the second pass. So may a line that the first has missed,
 //! and the second then sees no change at all. So a third always follows, and takes only gains.
+//! No pass follows that one, so it takes a key that has lost something too only for the sake of what the second has dropped.
 
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
@@ -24,20 +25,32 @@ pub struct Revision {
     pub records: usize,
     /// The keys that were made, written to, deleted or expired between the two passes.
     pub changed: usize,
+    /// What the records that it replaced had, and their successors lack.
+    pub dropped: Dropped,
 }
+
+/// Lines and values, by their hashes.
+#[derive(Default)]
+pub struct Dropped(HashSet<u64>, RandomState);
 
 /// What a pass takes.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Taking {
+#[derive(Clone, Copy)]
+pub enum Taking<'a> {
     Changes,
-    OnlyGains,
+    OnlyGains(&'a Dropped),
 }
 
-impl Taking {
+impl Taking<'_> {
     /// Either read is exported whole. One that has only lost lines is not, since they may have moved to a key that was read before.
     fn prefers(self, later: &Contents, earlier: &Contents) -> bool {
-        later.has_gained_on(earlier)
-            || (self == Self::Changes && later.has_other_values_than(earlier))
+        match self {
+            Self::Changes => later.has_gained_on(earlier) || later.has_other_values_than(earlier),
+            Self::OnlyGains(Dropped(hashes, hasher)) => {
+                let has_lost = earlier.has_gained_on(later);
+                (later.gains_on(earlier).iter())
+                    .any(|it| !has_lost || hashes.contains(&hasher.hash_one(it)))
+            }
+        }
     }
 }
 
@@ -68,7 +81,21 @@ pub fn revise(
             let is_same = new.is_some_and(|it| it.contents.matches(&old.contents));
             revision.changed += usize::from(!is_same);
             let taken = new.filter(|it| taking.prefers(&it.contents, &old.contents));
-            write(taken.unwrap_or(old))?;
+            if let Some(taken) = taken {
+                let (Dropped(hashes, hasher), lost) = (
+                    &mut revision.dropped,
+                    old.contents.gains_on(&taken.contents),
+                );
+                hashes.extend(lost.iter().map(|it| hasher.hash_one(it)));
+                write(taken)?;
+            } else if let Some(new) = new.filter(|it| it.contents.outlives(&old.contents)) {
+                // Or an import would leave out a cart that has been renewed.
+                let mut renewed = old.clone();
+                renewed.contents.expires_at = new.contents.expires_at;
+                write(&renewed)?;
+            } else {
+                write(old)?;
+            }
         }
         seen.extend(names.iter().map(hash));
         revision.records += batch.len();
