@@ -444,6 +444,8 @@ fn a_record_that_is_lost_stops_pruning_until_listings_have_caught_up() -> Result
     history.back_up("monday", NODES[0])?;
     let record = format!(".chunks/shop/{}@backups", NODES[0]).into();
     history.store.change(&record, Vec::clear);
+    // So that there is something to free.
+    history.delete("sunday");
     for day in 0..8 {
         history.calm(1);
         let uploaded = history.back_up(&day.to_string(), NODES[0])?;
