@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 
 use super::{copied, dots_for, raising};
 use crate::by_field::ByField;
+use crate::collisions::COLLIDED;
 use crate::dots::Dots;
 use crate::graft::ticket_for;
 use crate::labels::{Kind, Label, Labels};
@@ -86,14 +87,21 @@ impl Terms {
         let all_tickets = Row::killing(units.spans().map(ticket_for));
         let (mut unsent, mut instead, mut tickets) = (Vec::new(), Vec::new(), Row::default());
         if self.depend_on_the_shopper() {
-            let shopper = &carts.shopper.merge(&twins);
+            let paired = (!twins.is_empty()).then(|| carts.shopper.merge(&twins));
+            let whole = paired.as_ref().unwrap_or(carts.shopper);
+            let unended = &graft.without(&whole.ended());
+            // A guest mostly has few of the shopper's lines.
+            let items = graft.fields_under(&[]).filter(|it| is_item(it));
+            let fields = Vec::from_iter(items.flat_map(|it| [it.into(), details_of(it)]));
+            let [shopper, guest] = &[whole, carts.guest]
+                .map(|row| row.only_fields(fields.iter().map(|it| &it[..]).chain([COLLIDED])));
+            let guest = &guest.clone().stamped_as_in(carts.guest);
             let own = &shopper.before(&shopper.and_twins(&graft.merge(&all_tickets)));
-            let unended = &graft.without(&shopper.ended());
             let sides = Sides {
                 graft: ByField::of(&graft),
                 unended: ByField::of(unended),
-                guest: ByField::of(carts.guest),
-                guests_lines: lines_by_field(carts.guest),
+                guest: ByField::of(guest),
+                guests_lines: lines_by_field(guest),
                 shopper: ByField::of(shopper),
                 own: ByField::of(own),
             };

@@ -1,6 +1,6 @@
 //! The lines that a checkout asks for, and the write that at last removes them and records that as a [`Taking`].
 
-use cartwheel_causal::{Change, Context, Field, Row, Taking, Timestamp};
+use cartwheel_causal::{Change, Context, Field, Row, Span, Taking, Timestamp};
 use cartwheel_expiry::timeline::Timeline;
 use cartwheel_expiry::{DEADLINE, is_expiry_field};
 
@@ -19,7 +19,14 @@ pub fn time_of(found: &Found, own_time: Timestamp) -> Timestamp {
 
 impl Checkout {
     pub(super) fn lines_in(&self, cart: &Row) -> Row {
-        self.selection.among(contents(cart), cart, &self.request)
+        let lines = self.selection.among(contents(cart), cart, &self.request);
+        // Each record would otherwise repeat all that the cart has ever removed. The id of a line that was put back needs some of that.
+        let dead = lines.dead();
+        let is_put_back = |it: Span| lines.origin_of(it.first()) != it.first();
+        match dead.run_count() <= Row::FEW_RUNS || lines.live_spans().any(is_put_back) {
+            true => lines,
+            false => lines.before(&dead).stamped_as_in(&lines),
+        }
     }
 
     /// The write that removes `lines` with their `records`. A retry writes again, since the first attempt's may not have been saved.
@@ -29,7 +36,7 @@ impl Checkout {
         let cart = &*found.decoded;
         let mut fields = Vec::from_iter(lines.fields_under(&[]).map(Field::from_slice));
         let context = if Taking::has_answer_to(cart, &self.request) {
-            Context::of(lines)
+            Context::of(&lines.merge(&found.context().dead()))
         } else {
             let rest = contents(cart).without(&cart.and_twins(lines));
             let stored = found.moment.with_takings(cart);

@@ -87,3 +87,51 @@ fn nor_with_new_items_that_are_removed_on_the_other_side() {
     );
     cluster.finish();
 }
+
+/// One owner has a swap that was never saved. It is the home of later removals, which are saved without the swap.
+#[test]
+fn half_of_a_request_that_one_disk_had_is_not_taken_for_saved() {
+    let key = cart("k");
+    let (mut cluster, [near, other, far]) = in_a_cut(&key);
+    cluster.run_for(seconds(5));
+    for item in ["mug", "hat"] {
+        cluster.save(near, &key, add(item, 1));
+    }
+    for _ in 0..12 {
+        cluster.save(near, &key, add("ink", 1));
+        let seen = cluster.read(near, &key);
+        cluster.save(near, &key, remove(seen, "ink"));
+    }
+    let seen = cluster.read(near, &key);
+    let mut swap = remove(seen, "mug");
+    swap.changes.push(Change::Add("pen".into(), 1));
+    cluster.store_only_on_coordinator(near, &key, swap);
+    // Until it has been refused.
+    cluster.run_for(seconds(30));
+    cluster.hold(move |item| item.from == near && item.may_bring_rows());
+    cluster.mend_all();
+    cluster.isolate(&FAR_SIDE);
+    cluster.run_for(seconds(5));
+    // Its copies were still on their way.
+    cluster.take_held();
+    cluster.release();
+    cluster.hold(move |item| {
+        item.from == near && item.may_bring_rows() && !item.perhaps().carries_write()
+    });
+    for _ in 0..12 {
+        cluster.save(near, &key, remove(seen, "hat"));
+    }
+    assert!(!cluster.stored(other, &key).has_line(b"pen"));
+    cluster.isolate(&[near]);
+    let seen = cluster.read(near, &key);
+    assert_eq!(cluster.says(seen), "1 pen (degraded)");
+    cluster.wipe(near);
+    cluster.take_held();
+
+    let many = Vec::from_iter((0..40).map(|it| format!("item{it}")));
+    cluster.save(far, &key, removing(seen, &many));
+    assert!(cluster.counters().get("burials_settled") > 0);
+    cluster.release();
+    cluster.finish();
+    assert_eq!(cluster.shows(other, &key), "1 mug");
+}

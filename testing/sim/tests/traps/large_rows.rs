@@ -10,7 +10,7 @@ use cartwheel_sim::{Cluster, Host, cart, seconds};
 
 use crate::looks::add;
 use crate::merge_races::{Door, Errand};
-use crate::merges::{read, write};
+use crate::merges::{read, save, shown, write};
 use crate::three;
 
 const READS: u64 = 50;
@@ -153,4 +153,24 @@ fn checkouts_of_a_large_cart_wait_for_the_first_and_do_not_each_copy_it() {
     assert_eq!(mugs, [1, 0, 0, 0, 0, 0].map(|it| (it, false)));
     let kept = cluster.row_on_disk(hosts[0], &cart("0")).taken_bytes();
     assert!(kept < 600_000, "the checkouts have left {kept} bytes");
+}
+
+#[test]
+fn a_checkouts_record_does_not_repeat_all_that_its_cart_has_removed() {
+    let (mut cluster, [a, ..]) = three();
+    for line in (0..50_u8).chain(0..50) {
+        write(&mut cluster, a, writing(0, add(&[line]), None));
+    }
+    let seen = read(&mut cluster, a, "0");
+    save(&mut cluster, a, cart("0"), Some(&seen), Change::Clear);
+    write(&mut cluster, a, writing(0, add(b"mug"), None));
+    let checkout = Checkout::of_all(Read::of(cart("0")), [1; 16]);
+    for attempt in [1, 2] {
+        let shared = &RefCell::new(&mut cluster);
+        let taken = Errand::new(checkout.run(&Door::new(shared, a), attempt)).finish();
+        let found = taken.unwrap().found;
+        assert_eq!((found.decoded.quantity(b"mug"), found.degraded), (1, false));
+        assert!(found.decoded.dead().is_empty());
+    }
+    assert_eq!(shown(&mut cluster, a, "0"), "");
 }
