@@ -67,7 +67,7 @@ Nothing failed, and every limit held.
 
 ## A shop that pipelines, at 4,000
 
-**591 requests were refused.** Such refusals are [a known issue](../../docs/known-issues.md#a-busy-pipelines-edits-can-be-refused-as-a-cut-begins), though this run did not record their kind.
+**591 requests were refused.** Such refusals are a known issue, though this run did not record their kind.
 
 | | Before | Central cut off | After the heal |
 |---|--:|---|---|
