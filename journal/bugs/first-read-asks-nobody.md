@@ -21,10 +21,12 @@ As a cut began, Redis edits on the cut-off side of 30 nodes took 3.3 s, where 24
 
 A hurried read asks the owners at once, and any other does when an awaited member is late. Their copies can make a degraded answer. They make no quorum: the owners are asked again when the word has come, since a holding may have ended meanwhile.
 
+That left an add, which reads its line only once it is saved: a pipelined `HINCRBY` and `HSET` still took 3.3 s in four cases of six. So a first add now calls those members as it begins.
+
 ## Cost
 
 Such a read asks twice. One whose word comes promptly, or on a full link, still asks once.
 
 ## Tests
 
-`a_write_that_follows_a_first_read_as_a_cut_begins_waits_for_no_second_silence`, `a_hurried_first_read_gets_the_owners_copies_although_a_stand_in_has_died` and `a_first_read_counts_no_vote_from_before_its_holders_were_known`.
+`a_write_that_follows_a_first_read_as_a_cut_begins_waits_for_no_second_silence`, `a_first_add_as_a_cut_begins_is_told_its_quantity_after_one_silence`, `a_hurried_first_read_gets_the_owners_copies_although_a_stand_in_has_died` and `a_first_read_counts_no_vote_from_before_its_holders_were_known`.

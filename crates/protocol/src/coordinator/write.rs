@@ -39,15 +39,19 @@ pub(super) struct Writing {
 }
 
 impl Writing {
-    pub fn new(local: &Local, id: Id, convoy: Convoy) -> Self {
+    pub fn new(local: &mut Local, id: Id, convoy: Convoy) -> Self {
         let partition = local.partition_of(&convoy.route.key);
         let last_home = convoy.riders.first().and_then(|it| it.saved_by);
         let mut errand = Errand::new(id, convoy.since, partition, convoy.route.w, last_home);
         errand.takes_turn = convoy.riders.iter().any(|it| it.takes_turn);
         let is_reported = convoy.riders.iter().any(|it| it.report);
+        let knows_holders = is_reported && local.peers.knows_holders(partition);
+        // It will have to read its lines. The wait for a silent member's word is not to follow the write's own.
+        if is_reported && !knows_holders {
+            local.peers.follow_partition(partition);
+        }
         Self {
-            holders: (is_reported && local.peers.knows_holders(partition))
-                .then(|| local.peers.holders.of(partition)),
+            holders: knows_holders.then(|| local.peers.holders.of(partition)),
             convoy,
             errand,
             save: None,

@@ -231,6 +231,23 @@ fn a_write_that_follows_a_first_read_as_a_cut_begins_waits_for_no_second_silence
     assert!(took < seconds(2), "it took {took:?}");
 }
 
+/// It is the node's first request for the partition, so it must read its line once it is saved.
+#[test]
+fn a_first_add_as_a_cut_begins_is_told_its_quantity_after_one_silence() {
+    for place in 0..7 {
+        let mut scene = scene();
+        let side = [&scene.usual[..], &scene.others].concat();
+        scene.cluster.isolate(&side);
+        let began = scene.cluster.now();
+        let write = scene
+            .cluster
+            .save(scene.others[place], &scene.key, add("mug", 1));
+        let took = scene.cluster.now() - began;
+        assert!(took < seconds(2), "it took {took:?}");
+        assert_eq!(scene.cluster.operation(write).reported, Some(1));
+    }
+}
+
 #[test]
 fn a_hurried_first_read_gets_the_owners_copies_although_a_stand_in_has_died() {
     let mut scene = scene();
