@@ -19,8 +19,8 @@ GUEST = "shop:guest"
 WISHES = "shop:alice:wishes"
 SHELF = ["mug", "teapot", "tea", "biscuits"]
 PAGE = Template(Path(__file__).with_name("page.html").read_text())
-# By the ids of their lines, so that one which both sides of a split have sold is ordered once.
-orders = {}
+# The item and quantity that each checkout got, by the id of the line. Both sides of a split can sell one line.
+orders: dict[str, dict[str, tuple[str, int]]] = {}
 
 
 def button(label, **fields):
@@ -28,6 +28,13 @@ def button(label, **fields):
     fields["id"] = uuid.uuid4().hex
     inputs = "".join(f'<input type="hidden" name="{k}" value="{escape(str(v))}">' for k, v in fields.items())
     return f'<form method="post">{inputs}<button>{label}</button></form>'
+
+
+def describe(sales: list[tuple[str, int]]) -> str:
+    """Sales with one id share at least one unit. Each may also have adds that the others lack, so only the shopper knows the total."""
+    (item, most), *others = sorted(sales, reverse=True)
+    in_doubt = sum(quantity - 1 for _, quantity in others)
+    return f"{escape(item)}: {most} ordered" + (f", and up to {in_doubt} more for you to confirm" if in_doubt > 0 else "")
 
 
 def show(dc):
@@ -63,7 +70,7 @@ def show(dc):
         wishes="".join(wishes) or "<li>Nothing yet.",
         cart="".join(lines) or "<li>Nothing yet.",
         guest="".join(brought) or "<li>Nothing.",
-        orders="".join(f"<li>{escape(item)}: {quantity} ordered" for item, quantity in list(orders.values())) or "<li>None yet.",
+        orders="".join("<li>" + describe(list(sales.values())) for sales in list(orders.values()) if sales) or "<li>None yet.",
     )
 
 
@@ -78,7 +85,8 @@ def change(dc, form):
             store.log_in(CART, GUEST, key)
         case "buy":
             for line, item, quantity in store.buy(CART, item, form["context"], key):
-                orders[line] = max(orders.get(line, ()), (item, quantity))
+                sales = orders.setdefault(line, {})
+                sales[key] = max(sales.get(key, ()), (item, quantity))
         case op:
             store.wish(WISHES, item, op == "wish")
 

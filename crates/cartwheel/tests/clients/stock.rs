@@ -515,6 +515,26 @@ fn the_storefront_sells_on_both_sides_of_a_cut_over_http() -> Result<()> {
 }
 
 #[test]
+fn the_storefront_drops_no_unit_of_a_line_that_both_sides_of_a_cut_sell() -> Result<()> {
+    let mut cluster = Cluster::start(Spec::new(BINARY))?;
+    let fronts =
+        ["east", "west"].map(|dc| format!("{dc}={}", cluster.node(&format!("{dc}-1")).redis_addr));
+    let arguments = ["examples/storefront/shop.py", "127.0.0.1:0"];
+    let mut shop = Program::start(with_client("python").args(arguments).args(fronts))?;
+    let mut windows = [Window::open(&shop.hear()?)?, Window::open(&shop.hear()?)?];
+    crate::redis(&cluster)?.call("CART.ADD shop:alice mug 1 W 3")?;
+    cluster.cut_off(&cluster.names_in("west"))?;
+    for window in &mut windows {
+        window.reload()?;
+        window.press("Add", "mug")?;
+        assert_has(window.reload()?, "2 × mug");
+        window.press("Buy", "mug")?;
+    }
+    assert_has(windows[0].reload()?, "mug: 2 ordered, and up to 1 more");
+    Ok(())
+}
+
+#[test]
 fn the_storefront_stays_up_in_a_rolling_restart() -> Result<()> {
     let mut cluster = Cluster::start(Spec {
         nodes_per_dc: 2,
