@@ -47,4 +47,4 @@ A guest that has had keyed writes costs the merge one more question, to the near
 
 - Two sides that each copy one twin of a `plain` number make two standbys. One shows, and both have one id. But a removal of one leaves the other.
 - A merge carries no more than the latest 2,048 receipts, so the twins of earlier writes can count twice.
-- A write's hour comes from its stamp, and a busy line joins the stamps between its first and its last. Such twins can count twice if that moves one by over ten minutes.
+- A write's hour comes from its stamp, and a busy line joins the stamps between its first and its last. Such twins could count twice, so [the receipt's own time counts too](bugs/merges-count-twice.md).

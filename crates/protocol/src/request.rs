@@ -149,7 +149,7 @@ pub struct Write {
     pub fixed_deadline: Option<Deadline>,
     /// Asked before a deadline is saved: after any read for `expires_in`, and again as its dots come.
     pub is_still_wanted: Option<StillWanted>,
-    /// The driver fills it in, if the write [assigns](Self::assigns) anything and its client has left it at 0.
+    /// The driver fills it in, if its client has left it at 0, and the write [assigns](Self::assigns) anything or has an idempotency key.
     pub timestamp: Timestamp,
 }
 

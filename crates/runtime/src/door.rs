@@ -110,7 +110,7 @@ impl Room<'_> {
     /// `since` is when the request began to wait for room.
     pub fn submit_as_of(self, since: Time, mut request: Request) -> Pending {
         if let Request::Write(write) = &mut request
-            && write.assigns()
+            && (write.assigns() || write.idempotency_key.is_some())
             && write.timestamp.0 == 0
         {
             write.timestamp = clock::timestamp();

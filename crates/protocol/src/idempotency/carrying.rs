@@ -37,9 +37,18 @@ impl Carried {
             return Self::default();
         };
         let stamps = Vec::from_iter(carts.guest.live_stamps());
-        let made = |dots: Span| {
+        let oldest = carts.guest.oldest_writes();
+        // A busy line gives a write a later one's stamp. The receipt has its own time, though by one clock alone, and none
+        // if an earlier release made it for an add.
+        let made = |receipt: &Receipt, dots: Span| {
             let first = stamps.partition_point(|it| it.1.bound() <= dots.first());
-            Some(stamps.get(first)?.2?.made)
+            let &(field, _, stamp) = stamps.get(first)?;
+            let (earliest, latest) = (oldest.get(field)?.0, stamp?.made);
+            let own = Some(lifetime::unmarked(receipt.allocation.timestamp)).filter(|it| it.0 > 0);
+            Some([
+                latest,
+                own.map_or(latest, |it| it.max(earliest).min(latest)),
+            ])
         };
         // A store files the receipts of a partition's carts together.
         let route = [blake3::hash(carts.source).as_bytes(), cart.as_bytes()].concat();
@@ -47,7 +56,7 @@ impl Carried {
         for receipt in receipts {
             for (place, dots) in (0..).zip(&receipt.allocation.spans) {
                 let images = carts.images_in(sent, *dots);
-                let periods = periods(made(*dots).unwrap_or_default());
+                let periods = periods(made(receipt, *dots).unwrap_or_default());
                 let periods = periods.into_iter().filter(|_| !images.is_empty());
                 carried.extend(periods.map(|it| image(receipt, &route, [place, it], &images)));
             }
@@ -60,10 +69,13 @@ impl Carried {
     }
 }
 
-fn periods(Timestamp(made): Timestamp) -> BTreeSet<u64> {
-    [made, made.saturating_add(TWINS_WITHIN_MS)]
+fn periods(times: [Timestamp; 2]) -> BTreeSet<u64> {
+    let with_twins = times.map(|Timestamp(it)| [it, it.saturating_add(TWINS_WITHIN_MS)]);
+    with_twins
+        .as_flattened()
+        .iter()
         .map(|it| it / PERIOD_MS)
-        .into()
+        .collect()
 }
 
 /// The receipt for the `images` of one field's dots. `which` has the place of that field in the write, and the period.

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use cartwheel_causal::{Change, Terms};
+use cartwheel_causal::{Change, Terms, Timestamp};
 use cartwheel_protocol::errands::checkout::Checkout;
 use cartwheel_protocol::errands::merge::Merge;
 use cartwheel_protocol::{Edit, Found, Read, Write};
@@ -54,6 +54,7 @@ fn split(own: u32) -> (Cluster, Found, [Host; 2]) {
 fn send_to_the_guest(cluster: &mut Cluster, host: Host, change: Change) {
     let attempt = Write {
         idempotency_key: Some("click".into()),
+        timestamp: Timestamp(cluster.wall_clock(host).as_millis() as u64),
         ..Write::of(cart(GUEST), Edit::Cart(vec![change]))
     };
     write(cluster, host, attempt);
@@ -100,6 +101,24 @@ fn a_resent_write_that_both_sides_merge_counts_once_on_any_terms() {
             assert_eq!(after_the_heal(&mut cluster, hosts[0]), left, "{change:?}");
         }
     }
+}
+
+/// A line keeps the time of only some of its adds, and the others get a later one's.
+#[test]
+fn a_resent_add_that_both_sides_merge_counts_once_on_a_line_that_has_been_busy_for_hours() {
+    let (mut cluster, _, hosts @ [large, _]) = split(0);
+    save(&mut cluster, large, cart(GUEST), None, mugs(1));
+    for host in hosts {
+        send_to_the_guest(&mut cluster, host, mugs(2));
+    }
+    cluster.run_for(seconds(2 * 3600));
+    for _ in 0..5 {
+        save(&mut cluster, large, cart(GUEST), None, mugs(1));
+    }
+    for host in hosts {
+        merge(&mut cluster, host, [GUEST, ADA], Terms::default());
+    }
+    assert_eq!(after_the_heal(&mut cluster, large), "8 mug");
 }
 
 #[test]
@@ -190,4 +209,56 @@ fn a_stopped_move_and_a_plain_move_back_leave_the_line_in_a_cart() {
         assert_eq!(carts.concat(), "2 mug", "after {steps} steps");
     }
     assert!(has_stopped_halfway);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "the resent add counts twice"]
+    fn a_resent_add_that_both_sides_merge_counts_once_before_thousands_of_others() {
+        let (mut cluster, _, hosts) = split(0);
+        for host in hosts {
+            send_to_the_guest(&mut cluster, host, mugs(2));
+        }
+        for number in 0..2100 {
+            let (field, quantity) = (b"pen"[..].into(), 1);
+            let add = Write {
+                idempotency_key: Some(number.to_string().into()),
+                ..Write::of(
+                    cart(GUEST),
+                    Edit::Cart(vec![Change::Add { field, quantity }]),
+                )
+            };
+            write(&mut cluster, hosts[0], add);
+        }
+        for host in hosts {
+            merge(&mut cluster, host, [GUEST, ADA], Terms::default());
+        }
+        let left = after_the_heal(&mut cluster, hosts[0]);
+        assert!(left.ends_with(" mug, 2100 pen"), "{left}");
+        assert_eq!(left, "2 mug, 2100 pen", "the resent add counts twice");
+    }
+
+    #[test]
+    #[should_panic = "the units that paid the debt stay"]
+    fn max_leaves_the_guests_quantity_if_a_debt_is_removed_beyond_a_cut() {
+        let (mut cluster, [large, _, small]) = nine(&cart(ADA));
+        cluster.run_for(seconds(2));
+        let debt = Change::assigning_number(b"mug"[..].into(), -3);
+        save(&mut cluster, large, cart(ADA), None, debt);
+        save(&mut cluster, large, cart(GUEST), None, mugs(2));
+        cluster.run_for(seconds(1));
+        let seen = read(&mut cluster, large, ADA);
+        let far = Vec::from_iter(
+            cluster
+                .hosts()
+                .filter(|it| cluster.dc(*it) == cluster.dc(small)),
+        );
+        cluster.isolate(&far);
+        save(&mut cluster, small, cart(ADA), Some(&seen), Change::Clear);
+        merge(&mut cluster, large, [GUEST, ADA], max());
+        let left = after_the_heal(&mut cluster, large);
+        assert_eq!(left, "2 mug", "the units that paid the debt stay");
+    }
 }

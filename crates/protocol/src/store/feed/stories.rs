@@ -313,6 +313,19 @@ fn an_expiry_has_every_line_although_no_copy_had_them_all() {
 }
 
 #[test]
+fn an_expiry_comes_again_with_a_line_that_turns_up_from_beyond_a_split() {
+    let mut owner = Owner::of_a_mug();
+    let beyond = put(&owner.row, 5, "pen");
+    owner.gets(|it| lapse(it, 11)).gets(|_| beyond);
+    let copies = [owner.row.clone()];
+    let delta = ending(&mut owner, &copies, 12, Evidence::None).unwrap();
+    assert_eq!(
+        owner.gets(|_| delta).tells().last().unwrap(),
+        "mug+pen expired"
+    );
+}
+
+#[test]
 fn an_expiry_is_told_although_its_sweep_saved_no_epitaph() {
     let old_sweep = |row: &Row| {
         let now = Timestamp(20);
