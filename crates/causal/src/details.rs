@@ -52,19 +52,23 @@ impl Plan {
             let units = bereft.get(item_detailed_by(label.field)?)?;
             (self.assigned(label.field).is_none()).then(|| label.reprieved_for(units, span))
         };
-        let assignments = cart.live_runs().filter(|it| it.0.kind == Kind::Assignment);
+        let shown = cart.without(&cart.waiting_standbys());
+        let assignments = shown.live_runs().filter(|it| it.0.kind == Kind::Assignment);
         let mut parts = Vec::from_iter(assignments.filter_map(reprieving));
         self.spared = (!parts.is_empty()).then(|| Box::new(Row::merge_all(&mut parts)));
     }
 
-    /// The items of `cart` that the write leaves with no details, each followed by the field of those.
+    /// The items of `cart` that the write leaves with no details, each followed by the field of those. One that it fills again is a new line.
     pub fn stripped_lines(&self, context: &Context, cart: &Row) -> Vec<Field> {
         if !self.may_remove_details(context) {
             return Vec::new();
         }
         let left = cart.merge(&self.ending(context));
         let is_lost = |details: &&[u8]| !left.has_line(details) && self.assigned(details).is_none();
-        let lost = cart.fields_under(&[DETAILS]).filter(is_lost);
+        let is_refilled = |details: &&[u8]| {
+            (self.effect(&details[1..])).is_some_and(|it| it.added > 0 || it.assigned.is_some())
+        };
+        let lost = (cart.fields_under(&[DETAILS]).filter(is_lost)).filter(|it| !is_refilled(it));
         Vec::from_iter(lost.flat_map(|details| [details[1..].into(), details.into()]))
     }
 }

@@ -83,7 +83,12 @@ impl Row {
 
     /// Whether any of the rivals of a standby in this `field` still stands.
     fn has_any_left(&self, dots: &Self, field: &[u8]) -> bool {
-        let line = item_detailed_by(field).filter(|it| self.has_line(it));
+        // A read shows lines that have expired as superseded too.
+        let was_set = |item: &&[u8]| {
+            let mut labels = (self.labels.states_of(item)).filter_map(|it| self.labels.get(it));
+            labels.any(|it| it.kind == Kind::Assignment && !it.is_standby())
+        };
+        let line = item_detailed_by(field).filter(was_set);
         let replaced = line.and_then(|it| self.labels.state_of(Label::superseded(it)));
         let dots = self.with_twins(&Dots::from_iter(dots.spans()));
         let mut runs = dots.spans().flat_map(|span| self.runs_within(span));

@@ -390,3 +390,42 @@ fn a_plain_line_that_is_sent_twice_keeps_its_details() {
     let both = first.merge(&sent(&plain(), "guest", &guest, &first));
     assert_eq!(price_in(&both), Some(Value::Number(899)));
 }
+
+#[test]
+fn a_guests_details_show_once_the_line_that_they_lost_to_has_expired() {
+    let (hers, guest) = (
+        with(1, &[add("mug", 3)]),
+        with(2, &[add("mug", 1), price("899")]),
+    );
+    let cart = hers.merge(&sent(&plain(), "guest", &guest, &hers));
+    let shown = cart.merge(&hers.superseded_in(b"mug"));
+    assert_eq!(price_in(&shown), Some(Value::Number(899)));
+}
+
+#[test]
+fn details_that_wait_do_not_pass_to_later_units() {
+    let (mut cart, guest) = (Cart::default(), with(2, &[add("mug", 1), price("for Bob")]));
+    cart.write(1, &Row::default(), &[add("mug", 3)]);
+    cart.row = cart.row.merge(&sent(&plain(), "guest", &guest, &cart.row));
+    let page = cartwheel_causal::Context::of(&cart.row).with_caveats(&cart.row);
+    cart.write(1, &Row::default(), &[add("mug", 5)]);
+    let mut removal = Plan::of([Change::Clear]);
+    removal.spare_details(&page, &cart.row);
+    let removal = removal.delta(Some(&page), &Default::default());
+    let selection = cartwheel_causal::Selection {
+        context: Some(page),
+        ..Default::default()
+    };
+    let order = selection.among(cart.row.clone(), &cart.row, &[7; 16]);
+    assert_eq!(
+        (mugs(&order), price_in(&order)),
+        (Some(Value::Number(3)), None)
+    );
+    for ending in [removal, Row::killing(order.live_spans())] {
+        let left = cart.row.merge(&ending);
+        assert_eq!(
+            (mugs(&left), price_in(&left)),
+            (Some(Value::Number(5)), None)
+        );
+    }
+}

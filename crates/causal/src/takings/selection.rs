@@ -56,7 +56,8 @@ impl Selection {
             && all.fields_under(&[]).filter(is_other).all(is_as_seen);
         let others = all.fields_under(&[]).filter(is_other);
         let mut kept = Vec::from_iter(others.filter(|_| !takes_others).map(Field::from_slice));
-        let (mut later, mut copies) = (Vec::new(), Vec::new());
+        let (mut later, mut copies, mut waiting) = (Vec::new(), Vec::new(), Vec::new());
+        let unshown = among(&seen, &seen.waiting_standbys());
         for field in (all.fields_under(&[])).filter(|it| self.is_partial() && is_item(it)) {
             let details = details_of(field);
             let is_wanted =
@@ -75,13 +76,15 @@ impl Selection {
                     Row::live_as(&details, label.kind, value, Span::named_after(&name))
                 }));
                 later.push(added);
+                // Details that wait go with the units which they wait for, or they would show.
+                waiting.extend(unshown.dots_in(&details).spans());
             } else {
                 kept.push(field.into());
             }
             kept.push(details);
         }
         let staying = all.only_fields(kept.iter().map(|it| &it[..]));
-        later.push(Row::killing(staying.live_spans()));
+        later.push(Row::killing(staying.live_spans()).without(&Row::killing(waiting)));
         let later = Row::merge_all(&mut later);
         match later.is_empty() {
             true => all,

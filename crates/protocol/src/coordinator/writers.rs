@@ -661,6 +661,8 @@ impl Writer {
         let is_amended = self
             .stamping
             .review(delta, allocation, findings, now, &flags);
+        // Out of turn, the report may have adds that came after it.
+        let report = report.filter(|_| self.turn.is_some() && self.takes_turn);
         let copies =
             (self.stripped.take().zip(report)).map(|(it, report)| it.details_for(report, now.time));
         let copies = copies.filter(|it| !it.is_empty());

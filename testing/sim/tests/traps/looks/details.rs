@@ -118,6 +118,18 @@ fn a_unit_that_is_saved_in_another_data_center_before_a_removal_keeps_its_price(
     }
 }
 
+#[test]
+fn a_line_that_one_request_removes_and_adds_again_has_no_details() {
+    for removal in removals() {
+        let (mut cluster, owners @ [a, ..]) = priced_mug();
+        edit(&mut cluster, a, [removal, vec![add(b"mug")]].concat());
+        assert!(
+            !has_price_in_the_end(&mut cluster, owners),
+            "the removed price is back"
+        );
+    }
+}
+
 fn cut_off(cluster: &mut Cluster, owner: Host) {
     let [d, e] = neighbours(cluster, owner);
     cluster.isolate(&[owner, d, e]);
