@@ -52,4 +52,4 @@ A stopping node keeps back its last byte only while no command is under way, so 
 ## What is left
 
 A write is still refused if its client acknowledges nothing for 5 s. So is one that has spent its byte, meets a second stall, finds new lines, and hears nothing more from its client.
-A half close goes unseen behind over 4.5 MiB, behind 10 s of a slow link, or when the looks of a node hold 32 MiB.
+A half close goes unseen behind over 4.5 MiB, behind 10 s of a slow link, or when the looks of a node hold 32 MiB. That is a new way to lose an add, and [a known issue](../docs/known-issues.md#a-half-closed-connections-removal-can-take-a-later-add).

@@ -14,6 +14,8 @@ topic: Wrong answers
 
 **Fix.** No wait is asked about any longer. When the time is up, every command that has not yet given the node a write is dropped where it stands, and answered `-UNAVAILABLE`. Its connection counts writes, so that holds for waits that nobody has thought of.
 
-**Test.** `a_node_that_stops_answers_the_transactions_that_still_wait_for_memory`
+A second tester then cut 95 of 200 pipelines that waited for one busy key: to ask for a turn counts as a write. Dropping those would leave each hold to lapse. So they go on, are refused where they would be confirmed, and hand their turn on.
+
+**Test.** `a_node_that_stops_answers_the_transactions_that_still_wait_for_memory`, `a_node_that_stops_answers_the_commands_that_are_in_line_for_a_busy_key`
 
 **Cost.** A read that is still under way 4 s into a stop now fails, where it had 5 s more.

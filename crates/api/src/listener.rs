@@ -465,7 +465,11 @@ async fn serve_connection(
         }
     }
     client.timer.set(WaitingOn::Nobody);
-    let linger = if stop.has_come() { LINGER / 20 } else { LINGER };
+    let mut linger = if stop.has_come() { LINGER / 20 } else { LINGER };
+    // A balancer that finds the node gone drops the replies that it still holds. It closes once its client has them.
+    if shared.checks.is_stopping() && shared.checks.has_a_balancer() {
+        linger = linger.max(client.time_to_deliver());
+    }
     let _ = timeout(linger, close(stream)).await;
 }
 

@@ -43,12 +43,16 @@ enum Doubt {
     WhileBacklogged,
     None,
     /// The connection learns of a stall only when it next runs, and the node may ask before that.
-    From {
-        stall: Instant,
-        least_unread_bytes: usize,
-    },
+    Soon([Threshold; 2]),
     /// The connection has stalled, and its client has not been heard since.
     Unheard,
+}
+
+/// Doubt begins at this time, if so many bytes are unread.
+#[derive(Clone, Copy)]
+struct Threshold {
+    from: Instant,
+    bytes: usize,
 }
 
 /// What has become of the bytes that the node has written to a socket.
@@ -154,10 +158,13 @@ impl Presence {
         match doubt {
             Doubt::WhileBacklogged => self.has_backlog(FULL_SOCKET_BYTES),
             Doubt::None => false,
-            Doubt::From {
-                stall,
-                least_unread_bytes: bytes,
-            } => Instant::now() >= stall && (bytes == 0 || self.has_backlog(bytes)),
+            Doubt::Soon(thresholds) => {
+                let now = Instant::now();
+                let is_passed = |it: &Threshold| {
+                    now >= it.from && (it.bytes == 0 || self.has_backlog(it.bytes))
+                };
+                thresholds.iter().any(is_passed)
+            }
             Doubt::Unheard => true,
         }
     }

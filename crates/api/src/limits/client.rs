@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use cartwheel_protocol::Time;
 use cartwheel_runtime::clock;
@@ -24,6 +25,10 @@ use crate::tls_records::TlsRecords;
 const LIGHT_STRANGER_BYTES: usize = 8 << 10;
 /// A connection whose socket never makes it wait ends its turn after so many reads and writes.
 const CALLS_IN_A_TURN: u32 = 8;
+
+/// A proxy is taken to pass replies on at no less than a byte in this time, which is 2 Mbit/s, and to hold no more than it can in the longest.
+const MICROS_FOR_A_BYTE: u64 = 4;
+const LONGEST_DELIVERY_MICROS: u64 = 10_000_000;
 
 /// What a connection's task shares with its permits and with the table of connections.
 pub struct Client {
@@ -52,6 +57,8 @@ pub struct Client {
     credential: AtomicU64,
     buffered: AtomicUsize,
     bytes_moved: AtomicU64,
+    /// When all that it has been sent would have passed a slow proxy.
+    delivered: AtomicU64,
 }
 
 impl Client {
@@ -77,6 +84,7 @@ impl Client {
             credential: Credential::STRANGERS.0.into(),
             buffered: 0.into(),
             bytes_moved: 0.into(),
+            delivered: 0.into(),
         }
     }
 
@@ -146,6 +154,18 @@ impl Client {
         self.held[pool as usize].load(Relaxed)
     }
 
+    fn note_sent(&self, bytes: usize) {
+        let now = clock::now().as_micros();
+        let then = self.delivered.load(Relaxed).max(now) + MICROS_FOR_A_BYTE * bytes as u64;
+        (self.delivered).store(then.min(now + LONGEST_DELIVERY_MICROS), Relaxed);
+    }
+
+    /// For how long a proxy may yet be passing its replies on.
+    pub fn time_to_deliver(&self) -> Duration {
+        let now = clock::now().as_micros();
+        Duration::from_micros(self.delivered.load(Relaxed).saturating_sub(now))
+    }
+
     /// Read and written, so with TLS as encrypted.
     pub(super) fn bytes_moved(&self) -> u64 {
         self.bytes_moved.load(Relaxed)
@@ -208,6 +228,16 @@ impl Metered {
         }
     }
 
+    fn send(
+        &mut self,
+        cx: &mut Context,
+        call: impl FnOnce(Pin<&mut TcpStream>, &mut Context) -> Poll<io::Result<usize>>,
+    ) -> Poll<io::Result<usize>> {
+        let length = ready!(self.transfer(cx, call))?;
+        self.client.note_sent(length);
+        Poll::Ready(Ok(length))
+    }
+
     /// Makes a call that gives the number of bytes that it moved.
     fn transfer(
         &mut self,
@@ -268,7 +298,7 @@ impl AsyncWrite for Metered {
         cx: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.transfer(cx, |socket, cx| socket.poll_write(cx, bytes))
+        self.send(cx, |socket, cx| socket.poll_write(cx, bytes))
     }
 
     fn poll_write_vectored(
@@ -276,7 +306,7 @@ impl AsyncWrite for Metered {
         cx: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.transfer(cx, |socket, cx| socket.poll_write_vectored(cx, parts))
+        self.send(cx, |socket, cx| socket.poll_write_vectored(cx, parts))
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -89,6 +89,11 @@ pub trait ReplyMemory {
     /// The place of its reply among those of its connection.
     fn place(&self) -> u64;
 
+    /// Whether its node is stopping, and has no time for it to begin a write.
+    fn is_out_of_time(&self) -> bool {
+        false
+    }
+
     /// The caller must hold no other permit for a reply.
     fn reserve(&self, bytes: usize) -> impl Future<Output = MemoryPermit> + Send
     where

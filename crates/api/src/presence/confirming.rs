@@ -141,7 +141,7 @@ impl Presence {
     }
 }
 
-/// Call after a request's reads, and before the writes that are built on them. Fails if its client has gone.
+/// Call after a request's reads, and before the writes that are built on them. Fails if its client has gone, or its node is about to.
 ///
 /// If that is in doubt, this waits until the client has been heard. A Redis connection may send the `first_byte` of the request's reply for that.
 pub async fn confirm(
@@ -152,6 +152,9 @@ pub async fn confirm(
     let Some(stake) = risks.iter().map(|it| it.stake).max() else {
         return Ok(());
     };
+    if request.is_out_of_time() {
+        return Err(Failure::TurnedAway);
+    }
     let client = request.client();
     client.ensure_open(stake)?;
     if stake < Stake::Lines || !client.presence.is_in_doubt() {

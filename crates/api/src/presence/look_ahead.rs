@@ -8,7 +8,8 @@
 //! Reading ahead alone finds a half close. So a look at a flow that goes on, and may be a backlog, lasts for many seconds. After the first half of one it holds up only those writes.
 //!
 //! A connection that wakes to a socket which is already full cannot tell for how long it was. It looks in the same way, but
-//! briefly, and doubts nothing: nearly always, that is just a long pipeline. So does one that has stalled for a moment.
+//! briefly: nearly always, that is just a long pipeline. So does one that has stalled for a moment. If the flow pauses in the middle
+//! of a command, more is on its way, and removals wait for that.
 //! A brief look may find a close, but never shows that there is none, so the stall is counted on through it.
 //!
 //! An HTTP connection counts no stalls. It looks whenever a write waits for that.
@@ -18,6 +19,7 @@ mod suspicion;
 
 use std::collections::VecDeque;
 use std::io;
+use std::mem::take;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -29,7 +31,7 @@ use tokio::time::{Sleep, sleep};
 
 use self::framing::Framing;
 use self::suspicion::Suspicion;
-use super::Doubt;
+use super::{Doubt, Threshold};
 use crate::limits::{Client, ReadAhead};
 use crate::listener::Stream;
 
@@ -71,6 +73,8 @@ pub struct LookAhead<'a> {
     looks_again: bool,
     suspicion: Option<Suspicion>,
     chunks: VecDeque<Bytes>,
+    /// As at the end of those, between looks.
+    framing: Option<Framing>,
     memory: ReadAhead,
 }
 
@@ -115,11 +119,13 @@ struct Look {
     was_behind: bool,
     /// How much more would show that the client is there.
     enough: usize,
-    /// Only a thorough look at Redis's commands follows it.
+    /// Only a look at Redis's commands follows it.
     framing: Option<Framing>,
     has_flowed_since_lull: bool,
     clean_lulls: u32,
     silent_rounds: u32,
+    /// The most of those after which more has come.
+    longest_silence: u32,
 }
 
 impl Look {
@@ -135,6 +141,7 @@ impl Look {
             has_flowed_since_lull: false,
             clean_lulls: 0,
             silent_rounds: 0,
+            longest_silence: 0,
         }
     }
 
@@ -151,9 +158,36 @@ impl Look {
         self.enough = self.enough.saturating_sub(bytes.len());
     }
 
+    /// Gives what it has found, if that is all. `is_clean` says that the flow has paused between two commands.
+    fn end_round(&mut self, cause: Cause, is_clean: bool) -> Option<Finding> {
+        self.rounds += u32::from(!self.was_behind);
+        if self.brought_in_round > 0 {
+            self.longest_silence = self.longest_silence.max(take(&mut self.silent_rounds));
+        } else {
+            self.silent_rounds += 1;
+        }
+        let (is_silent, longest) = match cause {
+            // One packet of many ends with a command by chance.
+            Cause::Burst => (
+                is_clean && self.silent_rounds > 2 * self.longest_silence,
+                STALL,
+            ),
+            Cause::Stall if is_clean => (self.silent_rounds > 0, LONGEST_LOOK),
+            Cause::Stall => (self.silent_rounds >= SILENT_ROUNDS, LONGEST_LOOK),
+        };
+        let is_long = self.rounds >= MOST_ROUNDS;
+        let is_slight = take(&mut self.brought_in_round) < CHUNK_BYTES;
+        self.was_behind = false;
+        match () {
+            () if self.clean_lulls == CLEAN_LULLS && (is_slight || is_long) => Some(Finding::Chats),
+            () if is_silent => Some(Finding::Silent),
+            () => (is_long && self.began.elapsed() >= longest).then_some(Finding::Nothing),
+        }
+    }
+
     fn note_lull(&mut self, is_clean: bool) {
         if self.clean_lulls < CLEAN_LULLS {
-            let is_new = std::mem::take(&mut self.has_flowed_since_lull) && !self.was_behind;
+            let is_new = take(&mut self.has_flowed_since_lull) && !self.was_behind;
             self.clean_lulls = (self.clean_lulls + u32::from(is_new)) * u32::from(is_clean);
         }
     }
@@ -173,6 +207,7 @@ impl<'a> LookAhead<'a> {
             looks_again: false,
             suspicion: None,
             chunks: VecDeque::new(),
+            framing: None,
             memory: ReadAhead::new(client),
         }
     }
@@ -246,7 +281,7 @@ impl<'a> LookAhead<'a> {
     fn review(&mut self) {
         let presence = &self.client.presence;
         let Some(suspicion) = &mut self.suspicion else {
-            if self.due != Some(Cause::Stall) {
+            if !self.is_looking_for_writes() {
                 presence.let_writes_go_on();
             }
             return;
@@ -262,14 +297,25 @@ impl<'a> LookAhead<'a> {
         }
     }
 
+    /// Whether the writes that take something away must wait for a look, whatever the other commands do.
+    fn is_looking_for_writes(&self) -> bool {
+        self.due == Some(Cause::Stall) || self.look.is_some()
+    }
+
     fn tell_doubt(&self) {
         self.client.presence.set_doubt(match self.rest {
-            _ if self.suspicion.is_some() || self.due == Some(Cause::Stall) => Doubt::Unheard,
+            _ if self.suspicion.is_some() || self.is_looking_for_writes() => Doubt::Unheard,
             Rest::InTouch => Doubt::None,
-            _ => Doubt::From {
-                stall: self.last_in_touch + STALL,
-                least_unread_bytes: self.last_brief_look.map_or(LEAST_BACKLOG_BYTES, |_| 0),
-            },
+            _ => Doubt::Soon([
+                Threshold {
+                    from: self.last_brief_look.unwrap_or(self.last_in_touch) + BRIEF_STALL,
+                    bytes: BURST_BYTES,
+                },
+                Threshold {
+                    from: self.last_in_touch + STALL,
+                    bytes: self.last_brief_look.map_or(LEAST_BACKLOG_BYTES, |_| 0),
+                },
+            ]),
         });
     }
 
@@ -334,7 +380,9 @@ impl<'a> LookAhead<'a> {
         input: &[u8],
     ) -> Poll<io::Result<()>> {
         if let Some(cause) = self.due {
-            match self.read_ahead(cx, stream, input, cause)? {
+            let progress = self.read_ahead(cx, stream, input, cause)?;
+            self.tell_doubt();
+            match progress {
                 Poll::Ready(finding) => self.end_look(cause, finding),
                 Poll::Pending if self.is_due() => return Poll::Pending,
                 Poll::Pending => {}
@@ -351,7 +399,7 @@ impl<'a> LookAhead<'a> {
     }
 
     fn end_look(&mut self, cause: Cause, finding: Finding) {
-        (self.due, self.look) = (None, None);
+        (self.due, self.framing) = (None, self.look.take().and_then(|it| it.framing));
         if cause == Cause::Burst {
             self.last_brief_look = Some(self.now);
         } else {
@@ -359,8 +407,8 @@ impl<'a> LookAhead<'a> {
             self.looks_again = self.client.is_stranger();
             let suspicion = self.suspicion.get_or_insert(Suspicion::after(finding));
             suspicion.finding = finding;
-            self.review();
         }
+        self.review();
         self.tell_doubt();
     }
 
@@ -378,9 +426,12 @@ impl<'a> LookAhead<'a> {
         let presence = &self.client.presence;
         let look = self.look.get_or_insert_with(|| {
             let mut look = Look::new(round, presence.unread_bytes());
-            look.framing = (cause == Cause::Stall).then(Framing::default);
-            look.follow(input);
-            self.chunks.iter().for_each(|it| look.follow(it));
+            look.framing = self.framing.take().filter(|_| !self.chunks.is_empty());
+            if look.framing.is_none() {
+                look.framing = Some(Framing::default());
+                look.follow(input);
+                self.chunks.iter().for_each(|it| look.follow(it));
+            }
             look
         });
         look.was_behind |= cause == Cause::Stall && presence.unread_bytes() >= BURST_BYTES;
@@ -418,21 +469,9 @@ impl<'a> LookAhead<'a> {
                 .is_some_and(|it| it.is_between_commands() && !presence.is_mid_record());
             look.note_lull(is_clean);
             ready!(look.round.as_mut().poll(cx));
-            look.rounds += u32::from(!look.was_behind);
-            let is_silent = look.brought_in_round == 0;
-            look.silent_rounds = (look.silent_rounds + 1) * u32::from(is_silent);
-            let finding = match (is_clean && is_silent) || look.silent_rounds >= SILENT_ROUNDS {
-                _ if look.clean_lulls == CLEAN_LULLS => Finding::Chats,
-                true => Finding::Silent,
-                false => Finding::Nothing,
-            };
-            let is_enough = finding != Finding::Nothing || cause == Cause::Burst;
-            if (is_enough && (look.brought_in_round < CHUNK_BYTES || look.rounds >= MOST_ROUNDS))
-                || (look.rounds >= MOST_ROUNDS && look.began.elapsed() >= LONGEST_LOOK)
-            {
+            if let Some(finding) = look.end_round(cause, is_clean) {
                 return Poll::Ready(Ok(finding));
             }
-            (look.brought_in_round, look.was_behind) = (0, false);
             look.round.set(sleep(round));
         }
         Poll::Ready(Ok(Finding::Closed))

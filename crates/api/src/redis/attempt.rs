@@ -527,9 +527,12 @@ impl<'a> Attempt<'a> {
             if self.is_several() && client.presence.has_hung_up() {
                 return Err(Halt::TakeApart);
             }
-            if !self.is_approved {
-                let may_write = self.confirm(&found, &changes, &answers).await;
-                may_write.map_err(|failure| self.halt(failure))?;
+            if !self.is_approved
+                && let Err(failure) = self.confirm(&found, &changes, &answers).await
+            {
+                self.end_turn(turn.filter(|_| place.times_overtaken > 0))
+                    .await;
+                return Err(self.halt(failure));
             }
             let write = Write {
                 context: Some(found.context()),

@@ -208,8 +208,6 @@ impl Connection<'_> {
         let is_clients_move = is_mid_request || !sent.all;
         let timer = &self.environment.client.timer;
         timer.set(match () {
-            // It cannot be blamed for the memory of commands that would go on without it.
-            () if self.environment.writes_several_keys() => WaitingOn::Node,
             () if is_clients_move => WaitingOn::Client,
             () if is_quiet => WaitingOn::Nobody,
             () => WaitingOn::Node,

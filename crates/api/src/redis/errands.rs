@@ -48,6 +48,8 @@ impl Errand {
         } = execution.environment;
         match self {
             Self::Merge(merge) => {
+                // Once its client has gone it begins no move, and finishes one that it has begun.
+                let _writing = execution.write_several_keys();
                 let merged = merge.run(store, &execution, own_writes).await?;
                 reply.array(2).flag(merged.degraded).optional(merged.token);
             }

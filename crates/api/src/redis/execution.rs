@@ -84,6 +84,7 @@ impl<'a> Environment<'a> {
     }
 
     /// Does a command's work, unless the node runs out of time before its first write, whatever it then waits for.
+    /// One that has only asked for its key's turn must hand that on, and so goes on until it is [confirmed](crate::presence::confirm).
     pub fn in_time<T>(
         &self,
         mut work: Pin<&mut impl Future<Output = T>>,
@@ -251,6 +252,10 @@ impl ReplyMemory for Execution<'_> {
 
     fn place(&self) -> u64 {
         self.sequence
+    }
+
+    fn is_out_of_time(&self) -> bool {
+        self.environment.is_out_of_time.load(Relaxed)
     }
 
     /// Those that find none try again in order, as earlier replies go. If each waited to be first, each would take a round trip of its own.

@@ -251,3 +251,34 @@ fn a_move_is_not_split_by_client_kill() -> Result<()> {
     }
     Ok(())
 }
+
+/// The sweep would finish it too, but only after a minute.
+#[test]
+fn a_merge_is_not_split_by_client_kill() -> Result<()> {
+    let (cluster, mut reader) = slowed_by(100)?;
+    let mut operator = redis(&cluster)?;
+    let finished = || {
+        (cluster.names().iter())
+            .map(|it| {
+                cluster
+                    .client(it)
+                    .metric("cartwheel_merges_finished_total", &[])
+            })
+            .sum::<Result<f64>>()
+    };
+    for key in 0..5 {
+        let [guest, cart] = ["guest", "cart"].map(|it| format!("{{t}}{it}{key}"));
+        reader.call(&format!("CART.ADD {guest} mug 1 W 3"))?;
+        let mut mover = redis(&cluster)?;
+        mover.send(format!("CART.MERGE {cart} {guest}\r\n").as_bytes())?;
+        wait_until(|| has_mug(&mut reader, &cart), "the merge has not begun")?;
+        let address = mover.0.get_ref().local_addr()?;
+        assert_eq!(operator.say(&format!("CLIENT KILL ADDR {address}"))?, ":1");
+        wait_until(
+            || Ok(!has_mug(&mut reader, &guest)?),
+            "the mug is in both carts",
+        )?;
+    }
+    assert_eq!(finished()?, 0.0);
+    Ok(())
+}

@@ -3,7 +3,7 @@
 use std::net::{SocketAddr, TcpListener};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use cartwheel_harness::{Client, Cluster, Spec};
@@ -211,4 +211,25 @@ fn a_side_whose_owners_are_in_reach_and_cannot_vote_says_that_it_cannot_read() -
     wait_for_health(&mut cluster, &[("west-1", 503), ("west-2", 503)])?;
     cluster.restart_all(&east)?;
     wait_for_health(&mut cluster, &[("west-1", 200), ("west-2", 200)])
+}
+
+/// The client plays a balancer, whose kernel has all the replies long before its own client has.
+#[test]
+fn a_stopping_node_answers_checks_while_a_balancer_may_hold_its_replies() -> Result<()> {
+    let cluster = crate::one_node(&[])?;
+    let mut balancer = redis(&cluster)?;
+    balancer.call(&format!("SET k {}", "x".repeat(500_000)))?;
+    let check = || Ok(cluster.client(NODE).get("/health/reads")?.status);
+    for _ in 0..10 {
+        balancer.call("GET k")?;
+    }
+    let sent = Instant::now();
+    check()?;
+    crate::restarts::tell_to_stop(&cluster)?;
+    assert!(balancer.receive().is_err());
+    std::thread::sleep(Duration::from_secs(1));
+    let status: Result<u16> = check();
+    // The node waits for nine seconds at most.
+    assert!(status.is_ok_and(|it| it == 404) || sent.elapsed().as_secs() >= 8);
+    Ok(())
 }

@@ -82,13 +82,13 @@ fn a_node_that_restarts_learns_of_a_proxy_from_its_neighbour() -> Result<()> {
         anyhow::Ok(info.contains("proxies:1"))
     };
     for _ in 0..crate::MOST_SET_UPS {
-        cluster.kill(NODE)?;
         let mut discovery = Redis::connect(cluster_port(&cluster, "east-2"))?;
         discovery.call("CLUSTER SLOTS")?;
         cluster.wait_for("the proxy to be noticed", |it| {
-            ensure!(knows(it, "east-2")?);
+            ensure!(knows(it, NODE)?);
             Ok(())
         })?;
+        cluster.kill(NODE)?;
         cluster.restart(NODE)?;
         // On a slow machine the proxy may be forgotten first.
         while knows(&cluster, "east-2")? {

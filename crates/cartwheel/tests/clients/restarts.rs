@@ -16,7 +16,7 @@ use crate::resp::Redis;
 use crate::{BINARY, NODE, PATIENCE, assert_has, connect, redis, three_nodes};
 
 /// Returns once the node has taken notice.
-fn tell_to_stop(cluster: &Cluster) -> Result<()> {
+pub fn tell_to_stop(cluster: &Cluster) -> Result<()> {
     let node = cluster.node(NODE);
     kill(Pid::from_raw(node.process()?.id() as i32), Signal::SIGTERM)?;
     wait_for("its port to close", PATIENCE, || {
@@ -150,6 +150,34 @@ fn a_node_that_stops_answers_the_transactions_that_still_wait_for_memory() -> Re
             };
             assert_has(&replies[4], due);
         }
+    }
+    Ok(())
+}
+
+/// Each has the key for a round trip, and has already asked the node for it when time runs out.
+#[test]
+fn a_node_that_stops_answers_the_commands_that_are_in_line_for_a_busy_key() -> Result<()> {
+    const EACH: usize = 5;
+    let mut cluster = three_nodes()?;
+    cluster.slow_down(&[NODE], Duration::from_millis(40))?;
+    let mut clients = Vec::new();
+    for number in 0..200 {
+        let mut client = redis(&cluster)?;
+        client.call("PING")?;
+        let rotate = |it| {
+            format!(
+                "MULTI\r\nLPOP {{h}}\r\nRPUSH {{h}} x\r\nHINCRBY {{h}}{number}-{it} mug 1\r\nEXEC\r\n"
+            )
+        };
+        client.send(String::from_iter((0..EACH).map(rotate)).as_bytes())?;
+        clients.push(client);
+    }
+    tell_to_stop(&cluster)?;
+    for mut client in clients {
+        assert_eq!(
+            std::iter::from_fn(|| client.receive().ok()).count(),
+            5 * EACH
+        );
     }
     Ok(())
 }

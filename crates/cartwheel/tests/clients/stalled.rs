@@ -203,23 +203,37 @@ fn a_pause_refuses_no_write_with_a_lifetime_on_an_open_connection() -> Result<()
     Ok(())
 }
 
-/// Some are between two of their reads when the node stops.
+/// In about every other round, some have read one of their carts when the node stops, and not the other.
 #[test]
 fn a_pause_refuses_no_merge_on_an_open_connection() -> Result<()> {
-    let mut cluster = three_nodes()?;
-    cluster.slow_down(&[NODE], Duration::from_millis(20))?;
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
+    cluster.slow_down(&cluster.names_in("east"), Duration::from_millis(20))?;
     let mut client = redis(&cluster)?;
-    client.pipeline(&for_each_cart("CART.ADD KEYguest mug 1 W 3"))?;
-    for merge in for_each_cart("CART.MERGE KEY KEYguest ID login\r\n") {
-        client.send(merge.as_bytes())?;
-        sleep(Duration::from_millis(2));
+    for round in 0..8 {
+        let each = |command: &str| for_each_cart(&command.replace("KEY", &format!("KEY{round}")));
+        client.pipeline(
+            &[
+                each("CART.ADD KEYguest mug 1 W 3"),
+                each("CART.ADD KEY mug 1 W 3"),
+            ]
+            .concat(),
+        )?;
+        for merge in each("CART.MERGE KEY KEYguest ID login\r\n") {
+            client.send(merge.as_bytes())?;
+            sleep(Duration::from_millis(2));
+        }
+        // The first replies are the merges'.
+        for answer in through_a_pause(&mut cluster, &mut client, &each("HLEN KEYother"))? {
+            assert!(answer.starts_with('['), "{answer}");
+        }
+        (0..CARTS).try_for_each(|_| client.receive().map(drop))?;
     }
-    for answer in through_a_pause(&mut cluster, &mut client, &for_each_cart("HLEN KEYother"))? {
-        assert!(answer.starts_with('['), "{answer}");
-    }
-    (0..CARTS).try_for_each(|_| client.receive().map(drop))?;
-    for mugs in client.pipeline(&for_each_cart("HGET KEY mug"))? {
-        assert_eq!(mugs.to_string(), "1");
+    cluster.settle()?;
+    for mugs in client.pipeline(&for_each_cart("HGET KEY7 mug"))? {
+        assert_eq!(mugs.to_string(), "2");
     }
     Ok(())
 }
@@ -260,17 +274,47 @@ fn a_removal_spares_a_later_add_although_a_half_close_waits_behind_a_slow_backlo
     let mut client = redis(&cluster)?;
     client.call("PING")?;
     cluster.pause(NODE)?;
-    client.send(format!("DEL k\r\nECHO {}", "x".repeat(2000)).as_bytes())?;
+    send_a_removal_and_a_burst(&mut client)?;
     sleep(PAUSE);
     shopper.call("CART.ADD k mug 50")?;
+    let resumed = Instant::now();
     cluster.resume(NODE)?;
-    // This thread is the slow link. If it is itself held up, the link has fallen silent, and nothing can be seen.
+    trickle_and_half_close(&mut cluster, client, &mut shopper, resumed)
+}
+
+/// The node runs on, and the removal's read takes too little time for a stall.
+#[test]
+fn a_removal_spares_a_later_add_although_the_rest_of_a_burst_is_slow_to_come() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let mut shopper = Redis::connect(cluster.node("west-1").redis_addr)?;
+    shopper.call("CART.ADD k mug 1 W 3")?;
+    cluster.slow_down(&[NODE], Duration::from_millis(120))?;
+    let mut client = redis(&cluster)?;
+    client.call("PING")?;
+    send_a_removal_and_a_burst(&mut client)?;
+    let sent = Instant::now();
+    shopper.call("CART.ADD k mug 50")?;
+    trickle_and_half_close(&mut cluster, client, &mut shopper, sent)
+}
+
+/// The others are answered behind the removal, so most are left in the socket. The last is unfinished.
+fn send_a_removal_and_a_burst(client: &mut Redis) -> Result<()> {
+    client.send(format!("DEL k\r\n{}ECHO x", "PING\r\n".repeat(10_000)).as_bytes())
+}
+
+/// Plays the slow link of a client that has sent `DEL k` and closed, and checks that the cart is whole.
+fn trickle_and_half_close(
+    cluster: &mut Cluster,
+    mut client: Redis,
+    shopper: &mut Redis,
+    mut last: Instant,
+) -> Result<()> {
+    // If this thread is itself held up, the link has fallen silent, and nothing can be seen.
     let mut longest_gap = Duration::ZERO;
     for _ in 0..100 {
-        let began = Instant::now();
         client.send(&[b'x'; 100])?;
         sleep(Duration::from_millis(20));
-        longest_gap = longest_gap.max(began.elapsed());
+        longest_gap = longest_gap.max(std::mem::replace(&mut last, Instant::now()).elapsed());
     }
     client.0.get_ref().shutdown(Shutdown::Write)?;
     _ = client.0.read_to_end(&mut Vec::new());
@@ -325,4 +369,43 @@ fn pipelined_http_writes_are_made_however_many_wait_behind_them() -> Result<()> 
         );
     }
     Ok(())
+}
+
+mod known_issues {
+    use super::*;
+    use crate::known_issues::run;
+
+    /// Together they have sent more than the node has memory to read ahead.
+    #[test]
+    #[should_panic = "the removal took a later add"]
+    fn a_removal_spares_a_later_add_although_its_half_close_is_beyond_the_nodes_memory() {
+        run(|| {
+            let mut cluster = Cluster::start(Spec {
+                nodes_per_dc: 1,
+                node_args: vec!["--client-buffer-mib=32".into()],
+                ..Spec::new(BINARY)
+            })?;
+            let mut shopper = Redis::connect(cluster.node("west-1").redis_addr)?;
+            shopper.pipeline(&for_each_cart("CART.ADD KEY mug 1 W 3"))?;
+            let connect = |_| redis(&cluster).and_then(|mut it| it.call("PING").map(|_| it));
+            let mut clients = (0..CARTS).map(connect).collect::<Result<Vec<_>>>()?;
+            cluster.pause(NODE)?;
+            let echo = format!("ECHO {}\r\n", "x".repeat(1000));
+            for (client, removal) in clients.iter_mut().zip(for_each_cart("DEL KEY\r\n")) {
+                client.send(removal.as_bytes())?;
+                fill(client.0.get_ref(), echo.as_bytes())?;
+                client.0.get_ref().shutdown(Shutdown::Write)?;
+            }
+            shopper.pipeline(&for_each_cart("CART.ADD KEY mug 50"))?;
+            sleep(PAUSE);
+            cluster.resume(NODE)?;
+            clients.iter_mut().for_each(|it| _ = it.receive());
+            drop(clients);
+            cluster.settle()?;
+            for mugs in shopper.pipeline(&for_each_cart("HGET KEY mug"))? {
+                assert_eq!(mugs.to_string(), "51", "the removal took a later add");
+            }
+            Ok(())
+        });
+    }
 }

@@ -114,6 +114,8 @@ async fn a_reply_ends_a_stall() {
     let slot = accept(&limits(), false);
     let mut connection = Connection::new(&slot.client, Rest::NotReading);
     connection.fill();
+    // A brief look ends only between two commands.
+    connection.far_end.write_all(b"\n").unwrap();
     connection.wake_at(BRIEF_STALL);
     connection.look().await;
     connection.look_ahead.end_round(Rest::NotReading, true);
@@ -200,7 +202,6 @@ async fn a_look_with_no_memory_ends_only_with_an_acknowledgement_and_time_for_a_
     connection.acknowledge();
     assert!(!presence.is_certain());
     connection.began = Instant::now() - STALL + 2 * ROUND;
-    connection.look_ahead.rest = Rest::InTouch;
     connection.wake_at(STALL);
-    assert!(presence.is_certain());
+    assert!(connection.look_ahead.suspicion.is_none());
 }
