@@ -31,7 +31,7 @@ fn give_deadline(cluster: &mut Cluster, via: Host, key: &Key, lifetime: Duration
 #[test]
 fn adds_through_an_owner_that_missed_a_checkout_take_no_deadline_that_raced_with_it() {
     let gaps = [None, Some(0), Some(2), Some(6), Some(15)];
-    for (level, gap) in [Level::V12, Level::V13]
+    for (level, gap) in [Level::V12, Level::V13, Level::NEWEST]
         .into_iter()
         .flat_map(|level| gaps.map(|gap| (level, gap)))
     {

@@ -184,7 +184,11 @@ fn a_merge_brings_its_line_at_once_if_the_shoppers_had_gone_beyond_a_cut() {
 
 #[test]
 fn with_an_owner_down_a_strict_merge_is_refused_only_if_it_would_leave_a_line() {
-    for (level, is_refused) in [(Level::V12, true), (Level::V13, false)] {
+    for (level, is_refused) in [
+        (Level::V12, true),
+        (Level::V13, false),
+        (Level::NEWEST, false),
+    ] {
         let (mut cluster, [a, _, c]) = carts(level, 2);
         cluster.kill(c);
         let login = Merge {

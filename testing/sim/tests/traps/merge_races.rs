@@ -255,7 +255,7 @@ fn renewal(changes: Vec<Change>) -> Write {
 }
 
 fn for_each_race(story: impl Fn(&mut Cluster, [Host; 2], usize)) {
-    for level in [Level::V12, Level::V13] {
+    for level in [Level::V12, Level::V13, Level::NEWEST] {
         for (step, datacenter) in (0..STEPS).flat_map(|step| [(step, 0), (step, 1)]) {
             let (mut cluster, owners) = guest_with_mugs(level);
             begin(&mut cluster, owners[0], renewal(Vec::new()));
@@ -434,7 +434,9 @@ fn max_does_not_count_on_a_line_that_the_shopper_is_removing() {
 /// The merge's node hears no answer to one of its requests, and so makes no second round of it.
 fn add_beside_a_login_whose_node_fails(is_renewed_first: bool) {
     let mut emptied = 0;
-    for (level, step) in (0..STEPS).flat_map(|it| [(Level::V12, it), (Level::V13, it)]) {
+    for (level, step) in
+        (0..STEPS).flat_map(|it| [(Level::V12, it), (Level::V13, it), (Level::NEWEST, it)])
+    {
         let (mut cluster, [a, b, _]) = guest_with_mugs(level);
         let lifetime = Some(seconds(100));
         begin(
@@ -477,7 +479,7 @@ fn add_beside_a_login_whose_node_fails(is_renewed_first: bool) {
             );
         }
     }
-    assert_eq!(emptied, 2);
+    assert_eq!(emptied, 3);
 }
 
 #[test]

@@ -71,6 +71,8 @@ fn a_merge_with_max_brings_all_or_nothing_to_the_cart_after_an_expiry() {
         (Level::V12, 30),
         (Level::V13, 2),
         (Level::V13, 30),
+        (Level::NEWEST, 2),
+        (Level::NEWEST, 30),
     ] {
         assert_eq!(
             outcomes(level, |cluster, _| cluster.run_for(seconds(pause))),

@@ -258,12 +258,12 @@ fn a_cart_that_is_emptied_line_by_line_keeps_no_step() {
 
 #[test]
 fn no_removal_leaves_a_trace_until_the_upgrade_is_finished() {
-    for level in [Level::V12, Level::V13] {
+    for level in [Level::V12, Level::V13, Level::NEWEST] {
         let key = cart("k");
         let (mut cluster, [large, _]) = two_lines_and_a_cut(level, &key);
         take_out(&mut cluster, large, &key, "mug");
         let has_one = cluster.stored(large, &key).has_traces_of_removals();
-        assert_eq!(has_one, level == Level::V13);
+        assert_eq!(has_one, level >= Level::V13);
     }
 }
 

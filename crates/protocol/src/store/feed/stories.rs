@@ -372,11 +372,11 @@ fn an_expiry_from_before_an_upgrade_stays_one_if_its_empty_key_is_merged_from() 
             _ => panic!("the merge leaves no receipt"),
         }
     };
-    for level in [Level::V12, Level::V13] {
+    for level in [Level::V12, Level::V13, Level::NEWEST] {
         let mut owner = expired_before_an_upgrade();
         owner.store.feed.level = Some(level);
         assert_eq!(owner.gets(merge).tells(), ["mug expired"]);
-        assert_eq!(Epitaph::saved_in(&owner.row).is_some(), level == Level::V13);
+        assert_eq!(Epitaph::saved_in(&owner.row).is_some(), level >= Level::V13);
     }
     let mut deleted = expired_before_an_upgrade();
     deleted.gets(|it| delta(it, 21, |_| vec![Change::Clear]));

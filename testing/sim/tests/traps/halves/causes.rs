@@ -74,7 +74,7 @@ fn an_edit_does_not_show_before_a_write_whose_last_copy_is_out_of_reach() {
 
 #[test]
 fn a_strict_read_that_waits_across_a_heal_shows_no_edit_before_its_cause() {
-    for (level, wait) in [Level::V12, Level::V13]
+    for (level, wait) in [Level::V12, Level::V13, Level::NEWEST]
         .into_iter()
         .flat_map(|level| (0..12).map(move |step| (level, millis(100 * step))))
     {

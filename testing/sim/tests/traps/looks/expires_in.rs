@@ -54,7 +54,7 @@ fn deadline(cluster: &mut Cluster, via: Host) -> Option<Deadline> {
 
 #[test]
 fn no_node_has_an_add_without_its_deadline() {
-    for level in [Level::V12, Level::V13] {
+    for level in [Level::V12, Level::V13, Level::NEWEST] {
         let (mut cluster, owners @ [a, ..]) = nine_at(level, &cart("k"));
         cluster.begin_unrecorded(a, Request::Write(lasting(add(b"mug"), seconds(2)).into()));
         for _ in 0..500 {
