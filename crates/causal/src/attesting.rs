@@ -7,6 +7,9 @@
 //! dot that has the same counter and lane number under the **attester** of its actor. Those travel in contexts like any dead dots.
 //! An owner that has many burials takes the attested ones for dead, and they join into one run for each lane.
 //!
+//! That must show no half of a request, so no other owner may have such a dot live and lack the rest. An attestation therefore has a
+//! [`Weight`], and each weight has its own attester.
+//!
 //! ```text
 //! lane 7f3a        0..9 dead   9..10 "pen"
 //! its attester's   0..7 dead                     the removal of 7..9 may yet be lost
@@ -15,17 +18,40 @@
 use crate::dots::Dots;
 use crate::{Actor, Lane, Row, Span};
 
-/// So an attester is as unlikely to be another actor as if it had been drawn.
-const STRIDE: u64 = 0x2545_f491_4f6c_dd1d;
+/// Who had a dot dead when it was attested.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Weight {
+    /// Most of its owners. One that is cut off from them may go by that.
+    MostOwners,
+    /// Any W disks. Only an owner that has just had the row of another, and reaches most, may go by that.
+    AnyDisks,
+}
 
-impl Actor {
-    pub(crate) fn attester(self) -> Self {
-        self.stepped(STRIDE)
+impl Weight {
+    pub(crate) const ALL: [Self; 2] = [Self::MostOwners, Self::AnyDisks];
+
+    /// So an attester is as unlikely to be another actor as if it had been drawn.
+    fn stride(self) -> u64 {
+        match self {
+            Self::MostOwners => 0x2545_f491_4f6c_dd1d,
+            Self::AnyDisks => 0x94d0_49bb_1331_11eb,
+        }
     }
 
-    /// The actor whose attester this would be.
-    fn attested(self) -> Self {
-        self.stepped(STRIDE.wrapping_neg())
+    /// Those that are at least as good.
+    fn or_more(self) -> &'static [Self] {
+        &Self::ALL[..=self as usize]
+    }
+}
+
+impl Actor {
+    pub(crate) fn attester(self, weight: Weight) -> Self {
+        self.stepped(weight.stride())
+    }
+
+    /// The actors whose attester this would be.
+    fn attested(self) -> [Self; 2] {
+        Weight::ALL.map(|it| self.stepped(it.stride().wrapping_neg()))
     }
 }
 
@@ -36,15 +62,15 @@ impl Lane {
     }
 }
 
-fn attestation(span: Span) -> Span {
-    let lane = span.lane.actor().attester().lane(span.lane.number());
+fn attestation(span: Span, weight: Weight) -> Span {
+    let lane = span.lane.actor().attester(weight).lane(span.lane.number());
     Span { lane, ..span }
 }
 
 impl Dots {
     /// It can tell only if it has a dot of the actor that is attested.
     fn is_an_attester(&self, actor: Actor) -> bool {
-        self.has_any_of(actor.attested())
+        actor.attested().iter().any(|it| self.has_any_of(*it))
     }
 
     fn is_a_marker(&self, span: Span) -> bool {
@@ -61,41 +87,43 @@ impl Dots {
     }
 
     /// Those that have their attestations among the `known` dead dots.
-    fn attested_by(&self, known: &Self) -> Self {
+    fn attested_by(&self, known: &Self, least: Weight) -> Self {
         let issued = self.spans().filter(|it| !it.lane.is_for_markers());
         let parts = issued.flat_map(|span| {
             let lane = span.lane;
-            (known.within(attestation(span))).map(move |it| Span { lane, ..it })
+            let found =
+                (least.or_more().iter()).flat_map(move |it| known.within(attestation(span, *it)));
+            found.map(move |it| Span { lane, ..it })
         });
         parts.collect()
     }
 }
 
 impl Row {
-    /// Its dead dots that contexts carry, and that have no attestation.
+    /// Its dead dots that contexts carry, and that have no attestation of this weight or more.
     #[must_use]
-    pub fn unattested(&self) -> Self {
+    pub fn unattested(&self, least: Weight) -> Self {
         let dead = Dots::from_iter(self.dead().spans());
         let carried = self.dead().without(&self.sealed());
         let carried = Dots::from_iter(carried.spans().filter(|it| !dead.is_a_marker(*it)));
-        Self::of_dead(&carried.without(&carried.attested_by(&dead)))
+        Self::of_dead(&carried.without(&carried.attested_by(&dead, least)))
     }
 
-    /// The attestations of these [unattested](Self::unattested) dots. They must be dead on W disks.
+    /// The attestations of these [unattested](Self::unattested) dots.
     #[must_use]
-    pub fn attestations(&self) -> Self {
-        Self::killing(self.spans().map(attestation))
+    pub fn attestations(&self, weight: Weight) -> Self {
+        Self::killing(self.spans().map(|it| attestation(it, weight)))
     }
 
     /// The dots that it buries and that are attested, as dead.
     #[must_use]
-    pub fn attested_burials(&self) -> Self {
+    pub fn attested_burials(&self, least: Weight) -> Self {
         let buried = self.burials.dots();
         let known = buried.or(&self.dead().spans().collect());
-        Self::of_dead(&buried.attested_by(&known))
+        Self::of_dead(&buried.attested_by(&known, least))
     }
 
     pub(crate) fn is_an_attester(&self, actor: Actor) -> bool {
-        !self.runs_of(actor.attested()).is_empty()
+        (actor.attested().iter()).any(|it| !self.runs_of(*it).is_empty())
     }
 }

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use crate::row::DEAD;
-use crate::{Actor, Lane, Row, Span};
+use crate::{Actor, Lane, Row, Span, Weight};
 
 const SEAL_LANE: u16 = Actor::LANES - 2;
 /// So the actor of a seal is as unlikely to be another as if it had been drawn.
@@ -100,7 +100,12 @@ impl Row {
         }
         let counts = self.counts_of_dead();
         let fitting = (counts.iter()).filter(|(actor, count)| self.has_just(seal(**actor, count)));
-        let mut actors = Vec::from_iter(fitting.flat_map(|(it, _)| [*it, it.attester()]));
+        let mut actors = Vec::from_iter(fitting.flat_map(|(it, _)| {
+            Weight::ALL
+                .map(|weight| it.attester(weight))
+                .into_iter()
+                .chain([*it])
+        }));
         actors.sort_unstable();
         self.rewrite(|run| {
             let lane = run.span.lane;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cartwheel_causal::Dot;
+use cartwheel_causal::{Dot, Weight};
 use cartwheel_ring::Key;
 
 use crate::local::{Local, ReplyTo};
@@ -57,7 +57,15 @@ pub(crate) fn receive(
             if let Some(row) = parcel.open().filter(|_| local.can_write())
                 && local.turn().has_receipts_for(parcel, &row)?
             {
-                local.turn().keep(parcel, &row)?;
+                let (key, merged) = (&parcel.key, local.turn().keep(parcel, &row)?.row);
+                let (partition, owners) = (local.partition_of(key), local.owners_of(key));
+                let turn = &mut local.turn();
+                if from.node != turn.me
+                    && owners.contains(&from.node)
+                    && turn.reaches_most_owners(partition)
+                {
+                    turn.settle_burials(key, &merged, Weight::AnyDisks);
+                }
             }
         }
         ReplicaRequest::Backfill(key, held) => {

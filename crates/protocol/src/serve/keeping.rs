@@ -1,12 +1,15 @@
 //! Merging rows and their receipts into this node's copies, whoever has brought them.
 
-use cartwheel_causal::{Row, Taking};
-use cartwheel_ring::Key;
+use cartwheel_causal::{Row, Taking, Weight};
+use cartwheel_ring::{Key, Partition};
 
-use super::Turn;
+use super::{Standing, Turn};
 use crate::expiry::{Evidence, Witness};
 use crate::idempotency::Receipts;
 use crate::store::{Merged, Parcel, StoreUnavailable};
+
+/// So many spans and tags are left alone.
+const FEW_BURIALS: usize = 24;
 
 impl Turn<'_> {
     /// This node's evidence for a read.
@@ -83,6 +86,26 @@ impl Turn<'_> {
     ) -> Result<bool, StoreUnavailable> {
         let left_out = row.receipts().without(&parcel.receipts.dots());
         Ok(left_out.is_empty() || self.store.row(&parcel.key)?.receipts().includes(&left_out))
+    }
+
+    pub fn reaches_most_owners(&self, partition: Partition) -> bool {
+        let owners = self.view.ring().owners(partition);
+        let in_reach = (owners.iter()).filter(|it| self.peers.link(**it) != Standing::Silent);
+        in_reach.count() > owners.len() / 2
+    }
+
+    /// Takes the burials of this node's `row` for dead that have an attestation of some weight. Only an owner with its share of rows
+    /// does, since a stand-in's owner may have such a dot live. Stand-ins get the result as they ask for the owners' rows.
+    pub fn settle_burials(&mut self, key: &Key, row: &Row, least: Weight) {
+        if row.burial_count() > FEW_BURIALS
+            && let state = self.partitions.of(self.partition_of(key))
+            && state.is_owner
+            && state.has_moved_in()
+        {
+            let attested = row.attested_burials(least);
+            let is_settled = !attested.is_empty() && self.keep_bare(key, &attested).is_ok();
+            self.counters.burials_settled += u64::from(is_settled);
+        }
     }
 
     /// Merges a row that needs no values: a cart's, or one in which nothing is live.

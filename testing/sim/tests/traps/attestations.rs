@@ -135,3 +135,35 @@ fn half_of_a_request_that_one_disk_had_is_not_taken_for_saved() {
     cluster.finish();
     assert_eq!(cluster.shows(other, &key), "1 mug");
 }
+
+/// Every data center is cut off from the others. The middle one has the lines, and misses their swaps.
+#[test]
+fn an_owner_shows_no_half_of_the_swaps_that_a_third_has_missed() {
+    let key = cart("k");
+    let (mut cluster, [near, other, far]) = in_a_cut(&key);
+    let items = Vec::from_iter((0..20).map(|it| format!("old{it}")));
+    for item in &items {
+        cluster.save(near, &key, add(item, 1));
+    }
+    let near_side = [near % 3, near % 3 + 3];
+    cluster.isolate(&near_side);
+    cluster.run_for(seconds(5));
+    for item in &items {
+        let mut swap = remove(cluster.read(near, &key), item);
+        swap.changes.push(Change::Add(format!("new {item}"), 1));
+        cluster.save(near, &key, swap);
+    }
+    let seen = cluster.read(near, &key);
+    let many = Vec::from_iter((0..40).map(|it| format!("item{it}")));
+    cluster.save(far, &key, removing(seen, &many));
+    cluster.mend_all();
+    cluster.isolate(&near_side);
+    cluster.run_for(seconds(10));
+    cluster.save(far, &key, add("pen", 1));
+    cluster.run_for(seconds(1));
+    assert_eq!(
+        cluster.shows(other, &key).matches("old").count(),
+        items.len()
+    );
+    cluster.finish();
+}

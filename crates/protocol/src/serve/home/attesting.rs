@@ -3,8 +3,8 @@
 //! A removal asks its replicas which of the home's dead dots they have too. Those that W confirm are saved, and the cart's next
 //! removal carries their attestations. So that takes no message and no write of its own.
 
-use cartwheel_causal::{Row, Trace};
-use cartwheel_ring::{Key, NodeId, Partition};
+use cartwheel_causal::{Row, Trace, Weight};
+use cartwheel_ring::{Key, NodeId, Owners, Partition};
 
 use crate::serve::{Standing, Turn};
 use crate::{Level, Map};
@@ -16,29 +16,49 @@ const MOST_RUNS: usize = 1 << 16;
 
 /// What one removal finds out of some dead dots.
 pub(super) struct Inquiry {
-    dots: Row,
-    w: usize,
+    pub dots: Row,
+    weight: Weight,
+    /// How many answers it needs, and whose count, unless all do.
+    needed: usize,
+    owners: Option<Owners>,
     /// The replicas that have the removal on disk, each with the dots that were not dead there.
     answers: Vec<(NodeId, Row)>,
 }
 
 impl Inquiry {
-    pub fn new(dots: Row, w: usize) -> Self {
-        let answers = Vec::new();
-        Self { dots, w, answers }
+    /// `row` is the home's, with all that the removal ends.
+    pub fn new(turn: &Turn, partition: Partition, row: &Row) -> Self {
+        let (owners, w) = (turn.view.ring().owners(partition), turn.settings.w);
+        let (weight, needed, owners) = match turn.reaches_most_owners(partition) {
+            true => (
+                Weight::MostOwners,
+                w.max(owners.len() / 2 + 1),
+                Some(owners),
+            ),
+            false => (Weight::AnyDisks, w, None),
+        };
+        Self {
+            dots: row.unattested(weight),
+            weight,
+            needed,
+            owners,
+            answers: Vec::new(),
+        }
     }
 
     pub fn hear(&mut self, from: NodeId, not_dead: &Row) {
-        if self.answers.iter().all(|(node, _)| *node != from) {
+        let counts = self.owners.as_ref().is_none_or(|it| it.contains(&from));
+        if counts && self.answers.iter().all(|(node, _)| *node != from) {
             self.answers.push((from, not_dead.clone()));
         }
     }
 
-    /// Those that are dead on W disks. A stand-in often answers before an owner, and has few of them.
-    fn saved(mut self) -> Option<Row> {
+    /// It goes by the best answers. A stand-in that is new has few of the dots.
+    fn attestations(mut self) -> Option<Row> {
         self.answers.sort_by_cached_key(|(_, it)| it.weight());
-        let best = self.answers.get(..self.w)?.iter();
-        Some(best.fold(self.dots, |dots, (_, not_dead)| dots.without(not_dead)))
+        let best = self.answers.get(..self.needed)?.iter();
+        let saved = best.fold(self.dots, |dots, (_, not_dead)| dots.without(not_dead));
+        Some(saved.attestations(self.weight))
     }
 }
 
@@ -65,8 +85,9 @@ impl Attestations {
     }
 
     pub fn conclude(&mut self, key: &Key, inquiry: Inquiry) {
-        let dots = inquiry.saved().unwrap_or_default();
-        let due = self.take(key).merge(&dots.attestations());
+        let due = self
+            .take(key)
+            .merge(&inquiry.attestations().unwrap_or_default());
         if self.runs > MOST_RUNS {
             *self = Self::default();
         }

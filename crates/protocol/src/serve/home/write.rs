@@ -176,9 +176,9 @@ impl Write {
                 let (mut row, mut delta) = (row.merge(&added), Delta::clone(delta));
                 if trace.is_some_and(|it| Attestations::are_wanted(turn, partition, it)) {
                     row.merge_in(&keys.attestations.take(key));
-                    let dots = own.merge(&row.dead()).unattested();
-                    delta.issuers_dead.merge_in(&dots.without(&row.dead()));
-                    inquiry = Some(Box::new(Inquiry::new(dots, turn.settings.w)));
+                    let asking = Inquiry::new(turn, partition, &own.merge(&row.dead()));
+                    (delta.issuers_dead).merge_in(&asking.dots.without(&row.dead()));
+                    inquiry = Some(Box::new(asking));
                 }
                 delta.parcel.row = row.encode().into();
                 with_trace = Some(SharedDelta::new(delta, row));

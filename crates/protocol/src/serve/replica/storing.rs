@@ -1,7 +1,7 @@
 //! Merging a home's shipment, and what the home is told of that.
 
-use cartwheel_causal::{Moves, Row, Timestamp};
-use cartwheel_ring::{Key, NodeId, Partition};
+use cartwheel_causal::{Moves, Timestamp, Weight};
+use cartwheel_ring::{NodeId, Partition};
 use smallvec::SmallVec;
 
 use super::Replica;
@@ -193,7 +193,7 @@ impl Replica {
             self.ragged_keys.push(key.clone());
         }
         if !is_hint {
-            settle_burials(turn, key, partition, &merged);
+            turn.settle_burials(key, &merged, Weight::MostOwners);
             self.sealing.follow(turn, key, &merged);
         }
         remark.objection = (report.as_ref()).and_then(|it| it.objection(turn, partition, &merged));
@@ -217,16 +217,6 @@ pub(super) fn acknowledgement_of_all(turn: &Turn, partitions: &Steps) -> Option<
         all.promised.extend(word.promised);
         all
     })
-}
-
-/// Takes attested burials for dead. Only an owner with its share of rows does: another copy in reach may have such a dot live, and
-/// lack the rest of the request that ended it. Stand-ins get the result as they ask for the owners' rows.
-fn settle_burials(turn: &mut Turn, key: &Key, partition: Partition, row: &Row) {
-    if row.burial_count() > MAX_GAPS && turn.partitions.of(partition).has_moved_in() {
-        let attested = row.attested_burials();
-        let is_settled = !attested.is_empty() && turn.keep_bare(key, &attested).is_ok();
-        turn.counters.burials_settled += u64::from(is_settled);
-    }
 }
 
 fn acknowledgement(turn: &Turn, partition: Partition) -> Acknowledgement {
