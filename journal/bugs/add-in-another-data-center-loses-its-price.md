@@ -5,7 +5,7 @@ summary: "the removal's replicas knew of the add, and nobody asked them."
 
 # An add that raced a removal in another data center lost its price
 
-*2027-01-10. Status: fixed, but for a unit beyond a split.*
+*2027-01-10. Status: fixed, but for a unit beyond a split, or a clear of over 1,000 priced lines.*
 
 **How it showed.** A review of the promises found it as a caveat in the manual. An add that was saved in full before the removal was, but after the removal's read, stayed with no details. So did one that came during a checkout or a merge.
 

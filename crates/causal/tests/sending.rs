@@ -429,3 +429,20 @@ fn details_that_wait_do_not_pass_to_later_units() {
         );
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "the price is lost"]
+    fn a_line_that_only_one_side_copied_as_plain_keeps_its_details() {
+        let guest = with(1, &[add("mug", 1), price("899")]);
+        let [units, copy] =
+            [Terms::default(), plain()].map(|it| sent(&it, "guest", &guest, &Row::default()));
+        let left = units.merge(&copy).merge(&clear(&units));
+        assert!(
+            mugs(&left).is_none() || price_in(&left).is_some(),
+            "the price is lost"
+        );
+    }
+}

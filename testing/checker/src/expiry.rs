@@ -486,7 +486,18 @@ impl<'h> Cart<'h> {
                 .filter(|it| it.start < clear.end && it.id != clear.id);
             let mut makers =
                 earlier.filter(|it| changes_of(it).iter().any(|it| item_made_by(it).is_some()));
-            makers.all(|it| self.has_seen(clear, it))
+            let added_once = self.items_added_once();
+            let is_gone = |item: &str| {
+                let came_first =
+                    |it: &Operation| it.end <= clear.start && self.binds(it, majority, view.end);
+                let mut removals = self.writes.iter().filter(|it| self.has_removed(it, item));
+                added_once.iter().any(|it| it.0 == item)
+                    && removals.any(|it| it.id == clear.id || came_first(it))
+            };
+            makers.all(|it| {
+                self.has_seen(clear, it)
+                    || changes_of(it).iter().filter_map(item_made_by).all(is_gone)
+            })
         };
         let replaces = |write: &&Operation| {
             changes_of(write).iter().any(|change| match change {

@@ -713,6 +713,16 @@ fn a_merge_leaves_their_price_to_the_units_that_a_checkout_has_reserved() {
     );
 }
 
+#[test]
+fn a_strict_retry_settles_a_checkout_that_was_answered_on_both_sides_of_a_split() {
+    let (mut shop, key) = answer_on_both_sides_of_a_split();
+    let retry = shop.check_out(0, &checkout(&key, 7));
+    assert_eq!(sold(&retry), 4);
+    shop.cluster.run_for(seconds(400));
+    let left = read(&mut shop.cluster, 0, &key).decoded;
+    assert_eq!(retry.decoded.quantity(b"pen") + left.quantity(b"pen"), 1);
+}
+
 /// The cart has a deadline, or is empty. The add comes through another data center, with a lifetime or without.
 #[test]
 fn a_checkout_drops_no_deadline_that_came_with_a_line_which_stays() {

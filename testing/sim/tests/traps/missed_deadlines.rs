@@ -327,7 +327,7 @@ fn clear_without_a_look(cluster: &mut Cluster, via: Host, seen: &cartwheel_proto
     merges::write(cluster, via, clear);
 }
 
-fn clear_under_an_unsure_lifetime(is_renewal: bool) {
+fn mug_under_an_unsure_lifetime(is_renewal: bool) -> Cluster {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     cluster.save(0, &key, add("mug", 1));
     if is_renewal {
@@ -340,6 +340,26 @@ fn clear_under_an_unsure_lifetime(is_renewal: bool) {
     let read = cluster.read_time(0, &key);
     cluster.mend_all();
     cluster.save(0, &key, expire(read, Some(seconds(40))));
+    cluster
+}
+
+#[test]
+fn a_clear_that_looks_leaves_an_unsure_lifetime_to_the_line_that_stays() {
+    for is_renewal in [false, true] {
+        let (key, mut cluster) = (cart("k"), mug_under_an_unsure_lifetime(is_renewal));
+        let read = cluster.read(1, &key);
+        cluster.save(1, &key, add("pen", 1));
+        cluster.run_for(seconds(30));
+        cluster.save(1, &key, clear(read));
+        assert_eq!(cluster.shows(1, &key), "1 pen", "a saved add is lost");
+        cluster.run_for(seconds(30));
+        assert_eq!(cluster.shows(1, &key), "nothing");
+        cluster.finish();
+    }
+}
+
+fn clear_under_an_unsure_lifetime(is_renewal: bool) {
+    let mut cluster = mug_under_an_unsure_lifetime(is_renewal);
     let seen = merges::read(&mut cluster, 1, "k");
     add_one(&mut cluster, 1, "k", "pen");
     cluster.run_for(seconds(30));
@@ -756,4 +776,22 @@ fn a_clear_with_an_old_context_drops_no_deadline_of_a_line_that_stays() {
     assert_eq!(cluster.shows(a, &key), "1 pen");
     cluster.run_for(seconds(11));
     assert_eq!(cluster.shows(a, &key), "nothing");
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "the pen has lost its deadline"]
+    fn a_clear_that_cannot_see_a_line_leaves_it_its_deadline() {
+        let key = cart("k");
+        let (mut cluster, [large, small]) = mug_and_a_cut(&key, Some(60));
+        cluster.save(large, &key, add("pen", 1));
+        let page = cluster.read(small, &key);
+        cluster.save(small, &key, clear(page));
+        heal(&mut cluster);
+        cluster.run_for(seconds(70));
+        let shown = cluster.shows(large, &key);
+        assert_eq!(shown, "nothing", "the pen has lost its deadline");
+    }
 }

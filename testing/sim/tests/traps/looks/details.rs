@@ -226,4 +226,19 @@ mod known_issues {
             "the price is lost"
         );
     }
+
+    #[test]
+    #[should_panic = "the price is lost"]
+    fn a_removal_with_no_owner_in_reach_leaves_a_later_unit_its_price() {
+        let (mut cluster, owners @ [a, ..]) = priced_mug();
+        let side = neighbours(&cluster, a);
+        let page = read(&mut cluster, side[0], "k");
+        save(&mut cluster, a, cart("k"), None, add(b"mug"));
+        cluster.isolate(&side);
+        save(&mut cluster, side[0], cart("k"), Some(&page), Change::Clear);
+        assert!(
+            has_price_in_the_end(&mut cluster, owners),
+            "the price is lost"
+        );
+    }
 }
