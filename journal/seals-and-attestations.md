@@ -27,7 +27,8 @@ Reading the first version showed two faults. It took any dot in a seal's lane nu
 |---|--:|--:|--:|---|
 | Release 0.4.0 | 8.5 million | 106,818 | 12,135 | |
 | Take the oldest burials for dead | 21,530 | 6,151 | 3,910 | Half of a lost request can stay for good |
-| **Take attested burials for dead** | 2,366 | 2,091 | 1,999 | |
+| Take any attested burial for dead | 2,366 | 2,091 | 1,999 | Half of a saved request can show until the heal |
+| **The same, by the attestation's weight** | 2,338 | 2,806 | 1,859 | |
 
 Three more were only reasoned through:
 
@@ -38,18 +39,23 @@ Three more were only reasoned through:
 A bounded form must know which removals are saved, and only a home finds that out. It already asks its replicas which of its dead dots they have, for updated contexts. So while an owner is silent, a cart's ninth removal and later ones ask that of all its unattested dead dots, and the next carries the attestations.
 A dot that is dead on W disks ends up dead everywhere, so killing it early changes no final state.
 
+It can change what shows meanwhile, beside an owner that has the dot live and lacks the rest of its request. So an attestation has one of two weights. If *most owners* had the dot dead, any owner may settle it.
+If only *any W disks* did, an owner settles it when it has just merged a fellow owner's row and reaches most owners.
+
 ### What it costs
 
 - Such a cart's dead runs double, in its row for good and in contexts until they are sealed or spent. Twenty lines went from about 750 characters to 2,000 in a cut.
 - Nothing is attested until the silence is noticed. In the first case, with 15 removals a second, the context passed 400,000 before it fell.
-- An owner can have a dot dead before the rest of its request. That shows only beside a third copy which has the dot live and lacks the request too, and until the heal. No bounded form seems to avoid it. Stand-ins settle nothing by themselves, since their own owner would be that third copy in every cut.
+- Edits that cross between two lone owners, in a three-way cut, still grow the cart as before.
+- An owner can still have a dot dead before the rest of its request. By reasoning, that shows until the heal beside a stand-in that has the add and missed the removal, or, with more than three owners, beside another that missed it. No test reaches either.
 
 ### Wrong guesses
 
 - **That shadows needed no care.** They are never live, so their burials never end, and each new item's tag joined them all: 690,000 characters. They now share one tag, which absorbs any other.
+- **That one weight would do, and its flaw was too rare to matter.** Black-box testing [showed half a request](bugs/attestations-showed-half-a-request.md) in six carts of six.
 - **That every replica's word is needed.** A stand-in answers first and has few of the dots. The best W answers count.
 
 ## Random search
 
 Searches hardly reach either rule, so a build with every threshold at zero ran 493 seeds of six kinds. It sealed in 307 of them, and settled burials in 18. Two had a late write, and have it with the usual thresholds too.
-That is few seeds, since the machine was full, and the second figure is thin.
+That is few seeds, since the machine was full, and the second figure is thin. The search ran before attestations had weights.

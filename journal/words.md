@@ -112,6 +112,8 @@ topic: Testing
 | **Trace**, **step**, **sequence** | A trace is a dead dot that stands for one write which ends lines. A step says which lines it ended and left. Traces form a sequence if each knew of all before it. |
 | **Reprieve** | A note on details that a removal has left, which names the units for which it did. The details end when all of those are dead. |
 | **Burial** | A note in a row that some dots, which it has yet to see, are dead if they are in certain fields. |
+| **Seal** | Dead dots which say that every owner has all of an actor's dead dots, so that contexts leave those out. |
+| **Attestation** | A dead dot which says that another is dead on W disks. Its *weight* says whether most owners were among them. |
 | **Twins**, **aliases** | Twins are two attempts at one keyed write that were given different dots. Replicas make those dots aliases, which are paired dot with dot: each pair counts once and ends together. |
 | **Lowering** | Taking an amount off a line, as a negative `HINCRBY` does. It takes a *ticket* for each unit, each with a *view* of what its read saw. A reader gives each ticket one of those units. |
 

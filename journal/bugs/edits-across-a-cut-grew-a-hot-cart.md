@@ -20,7 +20,7 @@ An edit kills its own line's dots, and buries the context's other dead dots unde
 
 ## Tests
 
-`a_cart_does_not_grow_with_edits_whose_contexts_cross_a_cut`, `nor_with_new_items_that_are_removed_on_the_other_side` and `half_of_a_request_that_one_disk_had_is_not_taken_for_saved`. The two cases now end at 2,091 and 2,366 characters.
+`a_cart_does_not_grow_with_edits_whose_contexts_cross_a_cut`, `nor_with_new_items_that_are_removed_on_the_other_side` and `half_of_a_request_that_one_disk_had_is_not_taken_for_saved`. The two cases now end at 2,806 and 2,338 characters.
 
 ## Cost
 
