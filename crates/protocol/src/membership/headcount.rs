@@ -3,6 +3,8 @@
 //! Its seats can lie mostly on the small side of a cut, or mostly on dead machines. So a node counts heads if its panel has lost
 //! the majority, or if much of the cluster is away and some of that is news. The seats then go to members that have answered, and
 //! stand only for those. A data center that is silent as a whole is not asked, so an outage alone starts no count.
+//!
+//! A strained node's link may be full. It counts more seldom, and only for a read, which then waits for the result.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -36,6 +38,8 @@ pub(super) struct Headcount {
     /// While one is under way: those that are yet to be asked, and when the last was.
     unasked: Option<(Vec<NodeId>, Time)>,
     rests_until: Time,
+    /// A read waits for the one that is due or under way.
+    is_demanded: bool,
 }
 
 impl Headcount {
@@ -53,13 +57,18 @@ impl Local {
         let mut has_changed = away.len() < before;
         self.panel.headcount.have_some_returned |= has_changed;
         self.panel.headcount.away = away;
-        if self.panel.headcount.unasked.is_none() && self.is_count_due() {
+        let count = &mut self.panel.headcount;
+        let is_idle = count.unasked.is_none();
+        let may_begin = is_idle && (count.is_demanded || !self.peers.is_strained());
+        count.is_demanded &= !is_idle;
+        if may_begin && self.is_count_due() {
             let mut members = Vec::from_iter(self.countable());
             self.rng.shuffle(&mut members);
             self.panel.headcount.unasked = Some((members, self.now));
         }
         if let Some((mut unasked, mut last_asked)) = self.panel.headcount.unasked.take() {
-            let pace = PACE[usize::from(self.is_most_of_panel_up())];
+            let pace =
+                PACE[usize::from(self.is_most_of_panel_up() && !self.panel.headcount.is_demanded)];
             for node in unasked.split_off(unasked.len().saturating_sub(pace)) {
                 last_asked = self.now;
                 ping(self, node);
@@ -73,14 +82,15 @@ impl Local {
                 || self.now - last_asked >= UNREACHABLE_SILENCE;
             let count = &mut self.panel.headcount;
             if unasked.is_empty() && is_over {
-                count.rests_until = self.now + REST * self.view.present().len() as u32;
+                count.rests_until =
+                    self.now + self.peers.stretched(REST) * self.view.present().len() as u32;
                 (count.away, count.have_some_returned, has_changed) = (away, false, true);
             } else {
                 count.unasked = Some((unasked, last_asked));
             }
         }
         if has_changed {
-            self.panel.follow(&self.view, self.me);
+            self.panel.follow_count(&self.view, self.me);
             self.peers.note_change();
         }
     }
@@ -90,13 +100,19 @@ impl Local {
         self.panel.headcount.unasked.is_some() || self.is_count_due()
     }
 
+    /// Whether a read must wait for a count, whatever the panel says.
+    pub(super) fn demands_count(&mut self) -> bool {
+        let must = self.peers.is_strained() && self.awaits_count();
+        self.panel.headcount.is_demanded |= must;
+        must
+    }
+
     fn is_count_due(&self) -> bool {
         let (panel, count) = (&self.panel, &self.panel.headcount);
         let mut dcs = self.view.datacenters().counted();
         if self.now < count.rests_until
             || !dcs.any(|dc| self.view.size_of_dc(dc) > SEATS_PER_DC)
             || self.peers.is_congested()
-            || self.peers.is_strained()
         {
             return false;
         }
@@ -114,6 +130,8 @@ impl Local {
         let may_be_most = 2 * counted().filter(|it| self.is_heard(*it)).count() > counted().count();
         may_be_most
             && match self.is_most_of_panel_up() {
+                // Its pings are too few to bring the news.
+                _ if self.peers.is_strained() => true,
                 true => news.len() >= NEWS && count.missed.count_ones() >= MANY_MISSED,
                 false => has_news_of_a_seat || count.have_some_returned && !count.away.is_empty(),
             }

@@ -96,6 +96,20 @@ impl Panel {
         }
     }
 
+    /// A count has changed the seats, so what the earlier ones agreed to no longer holds.
+    pub(super) fn follow_count(&mut self, view: &View, me: NodeId) {
+        self.follow(view, me);
+        self.agreed = self.agreement(me);
+    }
+
+    /// As [`Self::agreed`], by the present seats.
+    fn agreement(&self, me: NodeId) -> Option<Time> {
+        let times = self.seats.iter().filter_map(|seat| Some(seat.answered?.0));
+        let is_agreed =
+            |since: &Time| self.is_most(|it| it.node == me || it.has_agreed_since(*since));
+        times.filter(is_agreed).max()
+    }
+
     pub fn reset_after_pause(&mut self, now: Time) {
         (self.agreed, self.woke) = (None, now);
         self.seats.iter_mut().for_each(|seat| seat.answered = None);
@@ -147,12 +161,8 @@ impl Local {
         {
             let agrees = pong.ousted == self.view.ousted();
             seat.answered = seat.answered.max(Some((sent, agrees)));
-            let times = panel.seats.iter().filter_map(|seat| Some(seat.answered?.0));
-            let is_agreed = |since: &Time| {
-                panel.is_most(|it| it.node == self.me || it.has_agreed_since(*since))
-            };
             let (agreed, fresh) = (
-                times.filter(is_agreed).max(),
+                panel.agreement(self.me),
                 Some(self.now.saturating_sub(VOUCH_LIFE)),
             );
             if panel.agreed < fresh && agreed >= fresh {
@@ -187,6 +197,9 @@ impl Local {
         // With every owner down there is no quorum to back.
         if owners.is_empty() || owners.iter().any(|it| !self.is_down(*it)) {
             self.ask_panel();
+        }
+        if self.now - began < PATIENCE && self.demands_count() {
+            return Backing::Awaited;
         }
         let since = began.saturating_sub(VOUCH_LIFE);
         let may_agree = |seat: &Seat| {

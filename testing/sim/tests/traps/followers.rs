@@ -266,6 +266,42 @@ fn a_hurried_first_read_gets_the_owners_copies_although_a_stand_in_has_died() {
     assert!(matches!(reply, Some(Reply::Found(it)) if has_mug(&it)));
 }
 
+/// The reader's own link flaps, which strains it. A probe may find the way by luck, so it comes back at several moments.
+#[test]
+fn a_strained_nodes_first_read_probes_the_silent_members_that_may_hold_its_key() {
+    for phase in [1, 3, 5, 7] {
+        let mut scene = scene();
+        let (holder, reader) = (scene.usual[0], scene.reader);
+        let (cluster, side) = (
+            &mut scene.cluster,
+            [&scene.usual[..], &scene.others].concat(),
+        );
+        let way = [(holder, reader), (reader, holder)].map(|(a, b)| cluster.cut(&[a], &[b]));
+        for far in Vec::from_iter(cluster.hosts().filter(|it| !side.contains(it))) {
+            let is_cut = |it: &Host| (*it, far) != (holder, reader);
+            let near = Vec::from_iter(side.iter().copied().filter(is_cut));
+            cluster.cut(&near, &[far]);
+            cluster.cut(&[far], &near);
+        }
+        cluster.save(holder, &scene.key, add("mug", 1));
+        let mut keys = (0..).map(|it: u32| cart(&it.to_string()));
+        let own = keys
+            .find(|it| cluster.owners(it).contains(&reader))
+            .unwrap();
+        for _ in 0..16 {
+            let cut = cluster.isolate(&[reader]);
+            cluster.submit(reader, &own, Request::Read(plainly(2)));
+            cluster.run_for(seconds(3));
+            cut.into_iter().for_each(|it| cluster.mend(it));
+            cluster.run_for(seconds(2));
+        }
+        cluster.run_for(seconds(phase));
+        way.into_iter().for_each(|it| cluster.mend(it));
+        cluster.run_for(seconds(2));
+        assert!(scene.read(2).0.starts_with("1 mug"));
+    }
+}
+
 /// Another owner is dead already, so the read has no voter to spare.
 #[test]
 fn a_read_waits_for_one_silence_when_a_backer_dies_with_its_holders() {

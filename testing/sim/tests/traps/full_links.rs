@@ -87,8 +87,6 @@ fn nodes_that_have_slowed_their_upkeep_know_of_a_heal_within_two_seconds() {
 /// What a reader knows as its way to the holders comes back.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Reader {
-    /// It has never read the key.
-    New,
     /// It has first read the key during the cut, and awaits their answers.
     Calling,
     /// It follows them, and they have not been able to tell it.
@@ -117,7 +115,7 @@ fn read_two_seconds_after_a_few_links_return(flaps: usize, kind: Reader, place: 
         cluster.mend_all();
         cluster.run_for(seconds(2));
     }
-    cluster.run_for(seconds(if kind <= Reader::Calling { 5 } else { 10 }));
+    cluster.run_for(seconds(if kind == Reader::Calling { 5 } else { 10 }));
     let reader = cluster.strangers(&key)[place];
     if kind >= Reader::Untold {
         cluster.read(reader, &key);
@@ -139,17 +137,7 @@ fn read_two_seconds_after_a_few_links_return(flaps: usize, kind: Reader, place: 
         cluster.run_for(seconds(20));
         cluster.isolate(&far);
     }
-    if kind == Reader::New {
-        // Its own reads find the others silent.
-        for number in 0..32 {
-            let other = cart(&format!("other {number}"));
-            if cluster.owners(&other).contains(&reader) {
-                cluster.read(reader, &other);
-            }
-        }
-    } else {
-        assert_eq!(cluster.shows(reader, &key), "nothing");
-    }
+    assert_eq!(cluster.shows(reader, &key), "nothing");
     cluster.run_for(seconds(1));
     mend_a_few(&mut cluster);
     cluster.run_for(seconds(2));
@@ -163,11 +151,6 @@ fn assert_finds_the_write_despite_strain(kind: Reader, flaps: usize) {
             [3, 4, 6, 7].map(|it| read_two_seconds_after_a_few_links_return(flaps, kind, it));
         assert_eq!(shown, ["1 mug"; 4], "after {flaps} flaps");
     }
-}
-
-#[test]
-fn a_strained_nodes_first_read_probes_the_silent_members_that_may_hold_its_key() {
-    assert_finds_the_write_despite_strain(Reader::New, 20);
 }
 
 #[test]

@@ -172,7 +172,26 @@ fn a_small_side_of_a_large_cluster_flags_its_reads_of_removed_owners() {
 /// Twenty-two of 45, among which lie most of some members' seats.
 #[test]
 fn no_member_of_a_side_of_just_under_half_gives_a_stale_strict_read() {
+    read_on_a_side_of_just_under_half(0);
+}
+
+#[test]
+fn no_strained_member_of_a_small_side_gives_a_stale_strict_read() {
+    read_on_a_side_of_just_under_half(14);
+}
+
+fn read_on_a_side_of_just_under_half(flaps: usize) {
     let (key, mut cluster) = (cart("k"), cluster_of(15));
+    let far = Vec::from_iter(cluster.hosts().filter(|it| cluster.dc(*it) == 2));
+    for _ in 0..flaps {
+        cluster.isolate(&far);
+        for host in cluster.hosts() {
+            cluster.begin(host, &cart(&host.to_string()), add("pen", 1));
+        }
+        cluster.run_for(seconds(3));
+        cluster.mend_all();
+        cluster.run_for(seconds(2));
+    }
     let [a, b, c] = cluster.owners(&key).try_into().unwrap();
     cluster.save(b, &key, on_every_owner("pen"));
     let beside = |owner| {

@@ -153,7 +153,8 @@ impl Holdings {
             let owners = view.ring().owners_of(set).iter().copied();
             owners.filter(|it| !turn.peers.is_absent(*it))
         };
-        let mut due = BTreeMap::<OwnerSet, Writes>::new();
+        // By the owners' digest, as the stowed writes are. Several sets can have the same owners, each in another order.
+        let mut due = BTreeMap::<u32, Writes>::new();
         for episode in self.episodes.iter().filter(|it| it.is_quiet(turn)) {
             rest += REST_PER_PARTITION * episode.short.len() as u32;
             let mut can_be_full = Map::<OwnerSet, bool>::default();
@@ -165,29 +166,38 @@ impl Holdings {
                         .extend(in_reach(set).filter(|_| can || episode.backer.is_none()));
                     can
                 }) {
-                    (due.entry(set).or_default()).add(partition, batch, episode.spread);
+                    let owners = view.ring().owners_of(set).digest();
+                    (due.entry(owners).or_default()).add(partition, batch, episode.spread);
                 }
             }
         }
         // The new voters must have the writes of the last fence too, since they alone are watched from then on.
         self.follow_stowed(turn);
         for stowed in &self.stowed.by_owners {
-            let set = view.ring().owner_set(stowed.any_partition());
-            if due.contains_key(&set) || stowed.has_lost_a_voter(turn) {
+            if due.contains_key(&stowed.owners) || stowed.has_lost_a_voter(turn) {
                 for (&partition, &batch) in &stowed.writes.batches {
-                    (due.entry(set).or_default()).add(partition, batch, stowed.writes.spread);
+                    (due.entry(stowed.owners).or_default()).add(
+                        partition,
+                        batch,
+                        stowed.writes.spread,
+                    );
                 }
             }
         }
         self.fences.next_search = turn.real_now + rest;
-        for (set, writes) in due {
-            let owners = view.ring().owners_of(set);
+        for (digest, writes) in due {
+            let any = writes.batches.keys().next().expect("it has a partition");
+            let owners = view.ring().owners(*any);
             // While a data center comes or goes, a full write takes more than its voters.
             if turn.settings.level >= Level::V14
                 && owners.extra.disks + owners.extra.votes == 0
-                && !self.fences.sent.iter().any(|it| it.owners == *owners)
+                && !self
+                    .fences
+                    .sent
+                    .iter()
+                    .any(|it| it.owners.digest() == digest)
             {
-                (self.fences.sent).extend(Fence::send(turn, owners.clone(), writes, pulled));
+                (self.fences.sent).extend(Fence::send(turn, owners, writes, pulled));
             }
         }
     }

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use cartwheel_ring::Partition;
 use smallvec::SmallVec;
 
 use super::Holdings;
@@ -41,10 +40,6 @@ impl Stowage {
 }
 
 impl Stowed {
-    pub fn any_partition(&self) -> Partition {
-        *self.writes.batches.keys().next().expect("it has one")
-    }
-
     /// The voters that are not known to have begun another run.
     fn unchanged(&self, turn: &Turn) -> impl Iterator<Item = Voter> {
         (self.voters.iter().copied()).filter(|it| turn.peers.run(it.node) == Some(it.run))

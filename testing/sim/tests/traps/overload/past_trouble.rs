@@ -314,6 +314,43 @@ fn holders_that_restart_after_the_fence_have_not_forgotten_the_write() {
     });
 }
 
+/// In one data center, the same three nodes own partitions in several orders.
+#[test]
+fn a_holder_forgets_no_fenced_write_whose_owners_differ_only_in_their_order() {
+    let shape = Shape {
+        datacenters: 1,
+        nodes_per_dc: 5,
+        replicas_per_dc: 3,
+        partitions: 256,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    let owners = cluster.owners(&cart("k"));
+    let stand_ins = cluster.strangers(&cart("k"));
+    let has_those = |key: &Key| cluster.owners(key).iter().all(|it| owners.contains(it));
+    let keys = Vec::from_iter((0..200).map(|it| cart(&it.to_string())).filter(has_those));
+    assert!(keys.iter().any(|it| cluster.owners(it) != owners));
+    let old_disks = [owners[0], owners[1]].map(|it| cluster.snapshot(it));
+    cluster.crash(owners[2]);
+    cluster.isolate(&stand_ins);
+    for key in &keys {
+        cluster.save(stand_ins[0], key, add("mug", 1));
+    }
+    cluster.mend_all();
+    cluster.run_for(seconds(15));
+    let held = |it: &Cluster| it.node(stand_ins[0]).unwrap().status().held_partitions;
+    assert_eq!(held(&cluster), 0);
+    let (reader, holders) = (owners[2], stand_ins.clone());
+    cluster.hold(move |it| holders.contains(&it.from) && it.may_bring_rows());
+    old_disks.into_iter().for_each(|it| cluster.roll_back(it));
+    owners.iter().for_each(|it| cluster.start(*it));
+    cluster.run_for(seconds(10));
+    for key in &keys {
+        let read = cluster.read_with(reader, key, strictly(2));
+        assert_eq!(cluster.says(read), "1 mug");
+    }
+}
+
 #[test]
 fn a_voter_that_has_yet_to_pull_a_write_ends_no_holding() {
     let mut scene = Scene::in_an_outage();
