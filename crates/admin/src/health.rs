@@ -3,6 +3,7 @@
 use cartwheel_protocol::FAR_BEHIND;
 
 use crate::api::{Datacenter, Flow, Health, Level, Load, Node, Overview, Stage, State};
+use crate::quorums::Quorums;
 
 const READ_LIMIT_MS: f64 = 50.0;
 const WRITE_LIMIT_MS: f64 = 100.0;
@@ -10,7 +11,7 @@ const WRITE_LIMIT_MS: f64 = 100.0;
 const TELLING_RATE: f64 = 25.0;
 const NAMES_SHOWN: usize = 3;
 
-pub(crate) fn judge(overview: &Overview) -> Health {
+pub(crate) fn judge(overview: &Overview, quorums: &Quorums) -> Health {
     let mut findings = Vec::new();
     let mut note = |level, reason: String| findings.push((level, reason));
     let Overview {
@@ -218,7 +219,17 @@ pub(crate) fn judge(overview: &Overview) -> Health {
             );
         }
     }
-    let below_quorum: usize = by_owners_up[1..shape.r].iter().sum();
+    if quorums.short_of_votes > 0 {
+        let keys = share(quorums.short_of_votes, overview);
+        note(
+            Level::Failing,
+            format!(
+                "{keys} of the keys have fewer than {} owners that have caught up, so their strict reads fail. An owner may need those that are down to catch up.",
+                shape.r
+            ),
+        );
+    }
+    let below_quorum = by_owners_up[1..shape.r].iter().sum::<usize>() - quorums.covered;
     if below_quorum > 0 {
         let keys = share(below_quorum, overview);
         note(

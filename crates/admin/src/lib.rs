@@ -19,6 +19,7 @@ mod metrics;
 mod orders;
 mod originals;
 mod overview;
+mod quorums;
 mod replicas;
 mod report;
 mod roll_call;

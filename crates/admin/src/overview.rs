@@ -17,6 +17,7 @@ use crate::api::{
     Vitals, WorkKind,
 };
 use crate::forecast::Forecast;
+use crate::quorums::Quorums;
 use crate::report::{HOT_KEYS, Recent, Report};
 use crate::roll_call::{Order, Roll};
 use crate::{Admin, health, off_thread};
@@ -185,7 +186,16 @@ fn summarise(
         hot_keys: hot_keys(reports.values()),
         hides_keys: false,
     };
-    overview.health = health::judge(&overview);
+    let up = reports.iter().filter(|it| it.1.vitals.disk_works);
+    let quorums = Quorums::of(
+        layout
+            .all_partitions()
+            .map(|it| (it, ring.owners(it).to_vec())),
+        &up.map(|(id, it)| (*id, &it.votes)).collect(),
+        members.present().count(),
+        overview.shape.r,
+    );
+    overview.health = health::judge(&overview, &quorums);
     overview
 }
 

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Admin;
 use crate::api::{Backlog, Done, Flow, HotKey, Vitals};
+use crate::quorums::Votes;
 
 pub(crate) const HOT_KEYS: usize = 8;
 const SHOWN_KEY_CHARS: usize = 100;
@@ -19,13 +20,19 @@ pub(crate) struct Report {
     pub reads: Recent,
     pub writes: Recent,
     pub hot_keys: Vec<HotKey>,
+    #[serde(default)]
+    pub votes: Votes,
 }
 
 impl Admin {
     pub(crate) async fn report(&self) -> Result<Report, cartwheel_runtime::Stopped> {
-        let (status, counters, members_digest) = self
+        let (status, counters, members_digest, votes) = self
             .handle
-            .with_node(|node, _| (node.status(), node.counters(), node.members().digest()))
+            .with_node(|node, _| {
+                let status = node.status();
+                let votes = Votes::of(node, status.catching_up > 0);
+                (status, node.counters(), node.members().digest(), votes)
+            })
             .await?;
         let (recent, hot_keys) = self
             .handle
@@ -33,6 +40,7 @@ impl Admin {
         Ok(Report {
             vitals: self.vitals(&status, &counters),
             members_digest,
+            votes,
             reads: recent.reads.into(),
             writes: recent.writes.into(),
             hot_keys: hot_keys

@@ -128,7 +128,7 @@ impl Order {
         };
         let (up, down) = (names(true), names(false));
         (up.iter()).try_for_each(|node| self.signer.order_leave(&client, node))?;
-        let overview = wait_until_gone(&client, &up, Movers(Default::default()))?;
+        let overview = wait_until_gone(&client, &up, Movers::default())?;
         ensure!(
             down.is_empty() || self.nodes(&overview).next().is_none(),
             "{name} no longer counts, but these nodes are unreachable, and have handed nothing over: {}. Bring them back \

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::io::{IsTerminal, stdin};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use cartwheel_admin::api::{MachinePreview, Overview, Preview, Removed, Status, WorkKind};
@@ -15,6 +16,8 @@ use crate::text::{bytes, count, table, warn};
 
 const MOVES: [WorkKind; 2] = [WorkKind::MovingIn, WorkKind::MovingOut];
 const SHARES_SHOWN: usize = 10;
+/// How long a command waits for a node that is to get partitions, and does not answer. A restart takes less.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Join {
@@ -57,7 +60,7 @@ impl Join {
         let nearby = nearby.map(|it| it.name.clone()).chain([name.clone()]);
         let mut movers = preview
             .as_ref()
-            .map_or_else(|| Movers(nearby.collect()), Movers::of);
+            .map_or_else(|| Movers::among(nearby), Movers::of);
         if let Some(preview) = preview {
             if dry_run {
                 connection.show(&preview, |preview| say!("{}", describe(preview)));
@@ -75,12 +78,13 @@ impl Join {
                 seed.map_or("HOST:PORT", |seed| &seed.peer_addr),
             );
         }
-        progress::watch(&client, &MOVES, |overview, _| {
+        let overview = progress::watch(&client, &MOVES, |overview, _| {
             match overview.nodes().find(|node| node.name == name) {
                 Some(node) if node.vitals.is_some() => movers.progress(overview),
                 _ => Progress::Waiting(format!("waiting for {name} to start")),
             }
         })?;
+        movers.ensure_done(&overview)?;
         connection.show(&json!({"node": name, "done": true}), |_| {
             say!("{name} has joined.")
         });
@@ -336,13 +340,15 @@ pub(crate) fn wait_until_gone(
     names: &[String],
     mut movers: Movers,
 ) -> Result<Overview> {
-    progress::watch(client, &MOVES, |overview, _| {
+    let overview = progress::watch(client, &MOVES, |overview, _| {
         match overview.nodes().find(|node| names.contains(&node.name)) {
             None => movers.progress(overview),
             Some(node) if node.leaving => Progress::Working,
             Some(_) => spreading(),
         }
-    })
+    })?;
+    movers.ensure_done(&overview)?;
+    Ok(overview)
 }
 
 fn spreading() -> Progress {
@@ -351,11 +357,29 @@ fn spreading() -> Progress {
 
 /// The nodes that a change gives or takes partitions, and that have yet to be seen with none on the move. In a large
 /// cluster some other move is always under way.
-pub(crate) struct Movers(pub HashSet<String>);
+#[derive(Default)]
+pub(crate) struct Movers {
+    unfinished: HashSet<String>,
+    /// The move is not done without these.
+    gainers: HashSet<String>,
+    /// Since when only unreachable gainers have been left.
+    stuck_since: Option<Instant>,
+}
 
 impl Movers {
+    fn among(names: impl Iterator<Item = String>) -> Self {
+        Self {
+            unfinished: names.collect(),
+            ..Self::default()
+        }
+    }
+
     fn of(preview: &Preview) -> Self {
-        Self(preview.shares.iter().map(|it| it.node.clone()).collect())
+        let gainers = preview.shares.iter().filter(|it| it.gains > 0);
+        Self {
+            gainers: gainers.map(|it| it.node.clone()).collect(),
+            ..Self::among(preview.shares.iter().map(|it| it.node.clone()))
+        }
     }
 
     fn progress(&mut self, overview: &Overview) -> Progress {
@@ -369,15 +393,44 @@ impl Movers {
                 .as_ref()
                 .map(|it| it.backlog.moving_in + it.backlog.moving_out)
             {
-                Some(0) => _ = self.0.remove(&node.name),
-                Some(_) => is_moving |= self.0.contains(&node.name),
+                Some(0) => _ = self.unfinished.remove(&node.name),
+                Some(_) => is_moving |= self.unfinished.contains(&node.name),
                 None => {}
             }
         }
-        match is_moving {
-            true => Progress::Working,
-            false => Progress::Done,
+        let awaited = self.awaited(overview);
+        if is_moving {
+            self.stuck_since = None;
+            Progress::Working
+        } else if awaited.is_empty()
+            || self.stuck_since.get_or_insert_with(Instant::now).elapsed() >= PATIENCE
+        {
+            Progress::Done
+        } else {
+            Progress::Waiting(format!(
+                "waiting for unreachable nodes to take partitions: {awaited}"
+            ))
         }
+    }
+
+    /// The names of the gainers that have yet to be seen done. A data center that is down as a whole is removed node by node, so
+    /// its nodes are left out.
+    fn awaited(&self, overview: &Overview) -> String {
+        let dcs = overview.datacenters.iter();
+        let dcs = dcs.filter(|dc| dc.nodes.iter().any(|it| it.vitals.is_some()));
+        let names = dcs.flat_map(|dc| &dc.nodes).map(|it| &it.name[..]);
+        let names = names.filter(|it| self.gainers.contains(*it) && self.unfinished.contains(*it));
+        Vec::from_iter(names).join(", ")
+    }
+
+    /// Call once the wait has ended.
+    fn ensure_done(&self, overview: &Overview) -> Result<()> {
+        let awaited = self.awaited(overview);
+        ensure!(
+            awaited.is_empty(),
+            "the change stands, but its move is not done, since these nodes are unreachable: {awaited}. Bring them back, or `cartwheel remove` them"
+        );
+        Ok(())
     }
 }
 

@@ -276,6 +276,36 @@ fn a_change_to_the_ring_is_previewed_exactly_and_watched_until_the_data_has_move
     expect_carts_on_all_owners(&cluster)
 }
 
+#[test]
+fn a_removal_waits_for_a_silent_node_that_is_to_get_partitions() -> Result<()> {
+    let mut cluster = Cluster::start(spec(3))?;
+    cluster.kill_all(&["west-1", "west-2"])?;
+    let mut command = cartwheel(&cluster, "remove west-2 --yes");
+    let mut removal = command.stderr(Stdio::piped()).spawn()?;
+    let mut said = io::BufRead::lines(io::BufReader::new(removal.stderr.take().unwrap()));
+    let is_waiting = |it: String| it.starts_with("waiting for") && it.ends_with("west-1");
+    assert!(said.any(|it| it.is_ok_and(is_waiting)), "it did not wait");
+    cluster.restart("west-1")?;
+    said.for_each(drop);
+    assert!(removal.wait()?.success());
+    Ok(())
+}
+
+#[test]
+fn status_says_failing_before_any_read_has_if_no_owner_can_vote() -> Result<()> {
+    let mut cluster = Cluster::start(spec(1))?;
+    cluster.kill_all(&cluster.names())?;
+    cluster.restart_all(&["east-1", "central-1"])?;
+    cluster.wait_for("the status to say so", |cluster| {
+        let status = cartwheel(cluster, "status").text()?;
+        ensure!(
+            status.starts_with("Failing") && status.contains("2 owners that have caught up"),
+            "{status}"
+        );
+        Ok(())
+    })
+}
+
 /// Every node calls itself settled while the write is still on its way to the west.
 #[test]
 fn the_owners_agree_as_soon_as_a_wait_returns() -> Result<()> {
