@@ -119,10 +119,17 @@ fn it_follows_a_cluster_through_an_outage_and_fits_600_nodes_on_a_screen() -> Re
             .client("central-1")
             .metric("cartwheel_peer_sent_bytes_total", &[r#"traffic="admin""#])
     };
-    assert_eq!(asides(&cluster)?, 0.0, "nobody is looking yet");
+    // A node that has just started asks six times for its data center's proxies, and says nothing more.
+    let at_start = cluster.wait_for("silence while nobody is looking", |cluster| {
+        let before = asides(cluster)?;
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        ensure!(asides(cluster)? == before);
+        Ok(before)
+    })?;
+    assert!(at_start < 1024.0, "nobody is looking yet: {at_start} bytes");
     let mut browser = Browser::open(&cluster)?;
     browser.wait_until_shown("#health", "Settled")?;
-    assert!(asides(&cluster)? > 0.0);
+    assert!(asides(&cluster)? > at_start);
 
     // Through another node than the one that serves the page, and with a name that is markup.
     let mut shopper = cluster.client("central-2");
