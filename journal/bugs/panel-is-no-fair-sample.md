@@ -5,7 +5,7 @@ summary: "a node in doubt now asks every member, and seats only those that answe
 
 # A large cluster's panel could take a small side for the large one, and the reverse
 
-*2027-01-10. Status: fixed.*
+*2027-01-10. Status: fixed, except under strain.*
 
 Black-box testing of clusters of over 21 members found both.
 
@@ -31,10 +31,10 @@ A read that the panel cannot back waits for a count that is due. `/health/reads`
 
 ## Cost, and what is left
 
-A count is one ping to each member, at 100 a second, or 500 while reads wait. The next is at least 10 ms for each member later. A data center that is silent as a whole is not asked, so a plain outage starts none. Nor does a node that is losing many frames.
-A first form also started none under strain, and black-box testing of flapping links brought both bugs back: 6 of 16 members read stale. A strained node's pings are too few to bring the news. So it counts whenever a read is in doubt, with eight times the rest, and the read waits.
+A count is one ping to each member, at 100 a second, or 500 while reads wait. The next is at least 10 ms for each member later. A data center that is silent as a whole is not asked, so a plain outage starts none. Nor does a node whose link is full, or within 4 s and that rest of a data center's return. Without the last rule, the 600 simulated nodes counted at a heal, and their packets reached 2.02 times the steady rate.
+**A strained node does not count, so both bugs remain for a minute after links have flapped.** Black-box testing showed 6 of 16 members reading stale then. Commit `30e658ab` has a cure that passes the story: such a node counts whenever a read is in doubt. It adds pings on links that may be full, and was taken out until the storms have judged it.
 In a cut's first few seconds a node still goes by its sample. A stale read then needs two owners to be replaced and caught up within that time.
 
 ## Tests
 
-`no_member_of_a_side_of_just_under_half_gives_a_stale_strict_read`, `no_strained_member_of_a_small_side_gives_a_stale_strict_read` and `every_member_of_a_side_of_just_over_half_reads_strictly_and_writes_in_full`.
+`no_member_of_a_side_of_just_under_half_gives_a_stale_strict_read` and `every_member_of_a_side_of_just_over_half_reads_strictly_and_writes_in_full`. `no_strained_member_of_a_small_side_gives_a_stale_strict_read` is expected to fail.

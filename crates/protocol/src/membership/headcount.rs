@@ -3,8 +3,6 @@
 //! Its seats can lie mostly on the small side of a cut, or mostly on dead machines. So a node counts heads if its panel has lost
 //! the majority, or if much of the cluster is away and some of that is news. The seats then go to members that have answered, and
 //! stand only for those. A data center that is silent as a whole is not asked, so an outage alone starts no count.
-//!
-//! A strained node's link may be full. It counts more seldom, and only for a read, which then waits for the result.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -22,6 +20,8 @@ use crate::timing::health::UNREACHABLE_SILENCE;
 const PACE: [usize; 2] = [50, 10];
 /// After a count, for each member.
 const REST: Duration = millis(10);
+/// The rest after a data center has come back is so much longer. Its members look absent until each has answered, and all nodes would count at once.
+const REJOIN: Duration = millis(4000);
 /// Much is away if so many of the last eight random pings were missed.
 const MANY_MISSED: u32 = 3;
 /// One member of a large cluster is always down.
@@ -38,8 +38,8 @@ pub(super) struct Headcount {
     /// While one is under way: those that are yet to be asked, and when the last was.
     unasked: Option<(Vec<NodeId>, Time)>,
     rests_until: Time,
-    /// A read waits for the one that is due or under way.
-    is_demanded: bool,
+    /// How many data centers were cut off at the last beat.
+    cut_off: usize,
 }
 
 impl Headcount {
@@ -57,18 +57,20 @@ impl Local {
         let mut has_changed = away.len() < before;
         self.panel.headcount.have_some_returned |= has_changed;
         self.panel.headcount.away = away;
+        let dcs = self.view.datacenters().counted();
+        let cut_off = dcs.filter(|it| self.detector.is_cut_off(*it)).count();
         let count = &mut self.panel.headcount;
-        let is_idle = count.unasked.is_none();
-        let may_begin = is_idle && (count.is_demanded || !self.peers.is_strained());
-        count.is_demanded &= !is_idle;
-        if may_begin && self.is_count_due() {
+        if std::mem::replace(&mut count.cut_off, cut_off) > cut_off {
+            count.rests_until = self.now + REJOIN + REST * self.view.present().len() as u32;
+            count.unasked = None;
+        }
+        if count.unasked.is_none() && self.is_count_due() {
             let mut members = Vec::from_iter(self.countable());
             self.rng.shuffle(&mut members);
             self.panel.headcount.unasked = Some((members, self.now));
         }
         if let Some((mut unasked, mut last_asked)) = self.panel.headcount.unasked.take() {
-            let pace =
-                PACE[usize::from(self.is_most_of_panel_up() && !self.panel.headcount.is_demanded)];
+            let pace = PACE[usize::from(self.is_most_of_panel_up())];
             for node in unasked.split_off(unasked.len().saturating_sub(pace)) {
                 last_asked = self.now;
                 ping(self, node);
@@ -82,8 +84,7 @@ impl Local {
                 || self.now - last_asked >= UNREACHABLE_SILENCE;
             let count = &mut self.panel.headcount;
             if unasked.is_empty() && is_over {
-                count.rests_until =
-                    self.now + self.peers.stretched(REST) * self.view.present().len() as u32;
+                count.rests_until = self.now + REST * self.view.present().len() as u32;
                 (count.away, count.have_some_returned, has_changed) = (away, false, true);
             } else {
                 count.unasked = Some((unasked, last_asked));
@@ -100,19 +101,13 @@ impl Local {
         self.panel.headcount.unasked.is_some() || self.is_count_due()
     }
 
-    /// Whether a read must wait for a count, whatever the panel says.
-    pub(super) fn demands_count(&mut self) -> bool {
-        let must = self.peers.is_strained() && self.awaits_count();
-        self.panel.headcount.is_demanded |= must;
-        must
-    }
-
     fn is_count_due(&self) -> bool {
         let (panel, count) = (&self.panel, &self.panel.headcount);
         let mut dcs = self.view.datacenters().counted();
         if self.now < count.rests_until
             || !dcs.any(|dc| self.view.size_of_dc(dc) > SEATS_PER_DC)
             || self.peers.is_congested()
+            || self.peers.is_strained()
         {
             return false;
         }
@@ -130,8 +125,6 @@ impl Local {
         let may_be_most = 2 * counted().filter(|it| self.is_heard(*it)).count() > counted().count();
         may_be_most
             && match self.is_most_of_panel_up() {
-                // Its pings are too few to bring the news.
-                _ if self.peers.is_strained() => true,
                 true => news.len() >= NEWS && count.missed.count_ones() >= MANY_MISSED,
                 false => has_news_of_a_seat || count.have_some_returned && !count.away.is_empty(),
             }

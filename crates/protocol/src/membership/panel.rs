@@ -198,9 +198,6 @@ impl Local {
         if owners.is_empty() || owners.iter().any(|it| !self.is_down(*it)) {
             self.ask_panel();
         }
-        if self.now - began < PATIENCE && self.demands_count() {
-            return Backing::Awaited;
-        }
         let since = began.saturating_sub(VOUCH_LIFE);
         let may_agree = |seat: &Seat| {
             let has_objected = seat.answered.is_some_and(|(sent, _)| sent >= began);
