@@ -34,6 +34,8 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [A degraded write says what a deadline may have missed](flags-and-drops.md): a degraded write says what a deadline may have missed.
 - [Four losses after a revert that no proof excused](reverts-that-can-be-mended.md) (current, but for the refused set or put, which a later mechanism now mends along with saved ones): a refused edit, a twin, a decrement and a put in a pile are kept. A saved edit under a removed dot is not.
 - [A renewal that made no read waits for a second owner](seconding-renewals.md) (current, from level 13): one that made no read is turned back if its cart has expired there.
+- [Details end only with the last unit that a write can learn of](details-and-the-last-unit.md): a write that cannot spare them leaves a copy, and a removal that cannot look waits until it can.
+- [Seals and attestations](seals-and-attestations.md): two kinds of derived dead dots bound a hot cart's context through restarts, and its row through a cut.
 - [An edit that a revert has stranded is set aside, and saved again on proof](stranded-edits.md): a peer's cursor proves a revert, even across restarts.
 - [Every removal leaves a trace, so a deadline holds through a split](traces-of-removals.md): how a deadline outlives the lines that it saw, in a split.
 - [A read vouches for a renewal, which then waits in no line](vouched-renewals.md) (current, from level 13): in a split or a rejoin, `EXPIRE` waits in no line.
@@ -54,6 +56,7 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [No lease without a timekeeper](no-lease-without-a-timekeeper.md) (current, but writes now wait every lease out): a data center's only machine reads by quorum. [A patch](no-lease-without-a-timekeeper.patch) that waits every lease out took writes past 2 s.
 - [A starved node slows its clock, and closes its door early](overloads-that-end.md): a starved node slows its clock and closes its door early, which took 120 nodes from 600 writes a second to 25,000.
 - [One poll for the reads of a turn](ballots.md): one poll for all the reads of a turn, and a row that goes ahead of its question in a rejoin.
+- [A holding ends once enough voters have its writes](holdings-that-end.md): a holder fences its writes on W voters, so a read's cost in an outage follows present trouble only.
 - [A write goes beyond slow stand-ins, but only to two outposts](outposts.md): keeping late writes to the stand-ins had broken the bound of 2 s above 25 members.
 - [A long row goes to its reader as a patch of the last](patched-answers.md): a hot cart was in nearly every answer, and now takes a tenth of the bytes.
 - [A saturated node of a large cluster slows its clock, and lateness keeps a write near its owners](saturated-clusters.md): 600 real nodes stopped for good in any overload, until a node with no time to spare slowed its clock too.
@@ -85,7 +88,8 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [A host name is a changing set of addresses](host-names.md): one name counted as one seed, so new nodes founded a second cluster. Each address is now a seed.
 - [Absent disks are records in the member list](absent-volumes.md).
 - [A previous owner counts toward reads until its successor relieves it](caretakers.md).
-- [Backups in a bucket](backups-in-buckets.md): chunks named by their hashes, so that each backup sends only what is new.
+- [Backups in a bucket](backups-in-buckets.md) (current, but a copy is now read back, and sent from its cut): chunks named by their hashes, so that each backup sends only what is new.
+- [A backup is read back](reading-backups-back.md): a copy counts only once all of it has been read from the bucket, after the last deletion.
 
 ## The network
 
@@ -175,7 +179,9 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [A checkout's attempts agree by Paxos](agreed-checkouts.md): why a seal is not enough, and what two more rounds buy.
 - [A checkout with a context takes whole lines, or their older units](buying-what-was-seen.md).
 - [`INFO` estimates the number of keys](counting-keys-for-info.md): monitors get an estimate from about 4,000 keys, once a minute, and clients' handshakes list nothing.
+- [Doubt about a client delays its write](doubt-delays.md): a write whose client may have gone waits for it, and only a close that has been seen refuses it.
 - [A cut-off side fails one check, and goes on selling](failing-over.md): a check for balancers, stale reads by prefix, and how a proxy is known.
+- [After its first write, a checkout or a merge finishes or says "unconfirmed"](finishing-or-unconfirmed.md): a strict checkout cedes what is in doubt before its verdict, so that no doubt is left for its answer.
 - [Tokens that are limited to some keys](limited-tokens.md): the doors check each parsed request against the token's prefixes, and refuse whatever they cannot narrow.
 - [A half-moved line counts once, however it comes back](lines-that-go-round.md) (current, from level 13): a retry copied a plain number that held its own first copy. It now first ends what has been passed on.
 - [Seconds behind](seconds-behind.md): a node counts from when it last had all that a source had, since the log has no times.
@@ -241,7 +247,9 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [Release builds are guided by a recorded profile](profile-guided-builds.md): a recorded profile takes a sixth off a node's CPU, and is kept in the repository so that every release build has it.
 - [A read through an owner that is catching up takes one round](reads-without-a-vote.md): it keeps what its two voters differ in, and marks the context.
 - [A crowded cart is read through a few relays, and its writes stay with its owners](relays.md): one cart through 600 nodes cost its owners 17 packets a request, and a stall of theirs became a storm.
+- [Large rows get room by their bytes](room-for-large-rows.md): a write that meets a row of over 64 KiB is turned back, and waits at its entry for room in bytes.
 - [A turn's writes are saved as one shipment](shipments.md) (current, from level 13): a ninth of the messages, whether writes are full or short. It splits where a replica tells them apart.
+- [What an overload on too few cores still does](starved-clusters.md) (open): holders no longer spread on too few cores, but a hot cart there never works off a cut's backlog. Fewer ticks did not help.
 - [Where an unmodified shop's slow writes come from](the-shops-hottest-cart.md): edits no longer starve a cart's adds, and few take a third round. The hottest cart's line is still the limit.
 - [A read waits less for turns, repeats and the processor](waits-of-a-read.md): shorter turns, sooner repeats and short time slices, at the price of idle CPU.
 - [What stands between the main job and its limit](what-stands-in-the-way.md): a healthy node holds 23,000 operations a second. A heal's first seconds, cache misses and hot carts keep an outage far below that.

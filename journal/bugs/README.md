@@ -75,6 +75,32 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [An import or export went on in another cluster](transfer-strays-into-another-cluster.md): each request now names its cluster.
 - [A unit that a removal could not see loses its line's details](unseen-unit-loses-its-details.md) (superseded by turns): the removal's date tells it from a new line. [So did an add just ahead of one](add-beside-a-removal-loses-its-details.md) (fixed).
 - [`ZADD NX` undid a saved score](zadd-nx-undoes-a-score.md).
+- [An add that raced a removal in another data center lost its price](add-in-another-data-center-loses-its-price.md) (fixed, but for a unit beyond a split, or a clear of over 1,000 priced lines): the removal's replicas knew of the add, and nobody asked them.
+- [`APPEND` deleted a key's other types](append-deletes-other-types.md).
+- [A backup deleted itself](backup-deletes-itself.md): a copy is sent from its cut, and never lies in the backup directory.
+- [A new backup rested on archived or damaged chunks](backup-rests-on-unreadable-chunks.md): every chunk is read, and sent again if it cannot be.
+- [A removal in a stall took the price of the units that stayed](blind-removal-strips-a-price.md) (fixed, unless no owner is in reach at all): its look found no owner, and it went on without.
+- [A close behind a burst went unseen for half a second](close-behind-a-slow-burst.md).
+- [A deadline in seconds deleted the cart](deadline-in-seconds-deletes-the-cart.md): a time that looks like seconds is refused.
+- [Two overlapping logins with `plain` stripped a line's details](double-login-hides-details.md): the second attempt took the first one's copy for the shopper's line.
+- [Two empty volumes in turn had a renewed cart destroyed](empty-volumes-in-turn.md): an absence stays open until its renewals have been copied again.
+- [An export lacked a line that moved twice](export-lacks-a-line-that-moves-twice.md) (partly fixed): the third pass is always made. An export is still no snapshot.
+- [Finishing a stopped merge took the price of a line that stayed](finished-merge-strips-a-price.md): all that was left of its claim was the details.
+- [One flipped bit made a refilled node lose a table, unnoticed](flipped-bit-hides-a-refilled-table.md): the inventory has a hash of RocksDB's manifest.
+- [A guest's 0 took the place of the shopper's 7](guests-zero-hides-a-copied-number.md): a copied value yielded to any later one.
+- [A late listing had a backup delete its own chunks](late-listing-prunes-a-backup.md): each node records its backups' names, and prunes before it sends.
+- [A login with `expires_in` lost the guest's lines](login-loses-its-lines-at-a-deadline.md): the lines were saved before the deadline, and the renewal after it.
+- [One timeout from S3 cost a node its copy](one-error-costs-a-copy.md): every request to a bucket is repeated.
+- [Putting a cart back from a backup deleted it](putting-a-cart-back-deletes-it.md): a passed deadline is left out, and an import spares a renewed cart.
+- [A read of a long cart deleted a line's price](read-strips-a-price.md): tidying made dead the units that its reprieve waited for.
+- [A checkout that "wrote nothing" emptied the cart](refused-checkout-empties-the-cart.md): the error of its last step was given for the whole command.
+- [A repeated `PUT …/deadline` deleted later adds](repeated-deadline-deletes-later-adds.md): it was a read and a write, and took no idempotency key.
+- [A repeated name spoilt a backup in a slow bucket](repeated-name-spoils-a-backup.md): a backup claims its name in the bucket.
+- [A restore could draw in a new node of the original](restore-draws-in-new-nodes.md) (partly fixed): a new node stays if most of its seeds are silent.
+- [A resumed export left out saved carts](resumed-export-omits-carts.md): it waits for the cluster to settle each time that it starts.
+- [`restore --salvage` kept nothing of a copy in a bucket](salvage-keeps-nothing-of-a-bucket.md): a damaged chunk is taken as it is, and a missing one padded.
+- [A stopped checkout left a line without its details](stopped-checkout-leaves-no-price.md): a merge passed over the units, and moved their details.
+- [Two lists that were saved at once over HTTP hid each other's elements](two-lists-hid-each-other.md): every writer of a position wrote one field.
 
 ## Security
 
@@ -94,6 +120,9 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [One token's scripts kept all others waiting](scripts-hold-every-slot.md): no token gets every slot, and time is checked between instructions.
 - [`--addr http://` with `--tls-ca` sent the token in the clear](token-in-the-clear.md): it is now an error.
 - [A deleted token went on working while its file's disk hung](tokens-file-hangs.md): the file now counts as unreadable after 30 s.
+- [A backup in a folder was open to every user](backup-in-a-folder-is-open.md): a node's chunks are in a private folder.
+- [A crash in an upload left the copy on the node](crash-in-an-upload-leaves-the-copy.md): the copy is the cut, which each start deletes.
+- [`lost+found` kept deleted backups for good](lost-and-found-stops-pruning.md): folders that are no backup are passed over, and a failure is reported.
 
 ## Wrong answers
 
@@ -229,11 +258,47 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [Two leaves at once can leave fewer than W members](two-leaves-go-below-w.md) (open).
 - [The systemd unit hid the device that tells of snapshots](unit-hides-vmclock.md).
 - [A write at the deadline left its key with none](write-at-the-deadline.md): it rested on the old key, and began a new one.
+- [Attestations showed half of a request after a three-way cut](attestations-showed-half-a-request.md) (fixed before it was released).
+- [A cache in front showed a cart that had been sold](cache-shows-a-sold-cart.md).
+- [A checkout dropped the deadline of a later add](checkout-drops-a-later-adds-deadline.md): its last write ended whatever deadline its last read showed.
+- [`take` ignored a `Cartwheel-Context` header](checkout-ignores-a-context-header.md): objects take their context in that header.
+- [A `clear` with an old context dropped the deadline of the lines that stayed](clear-drops-the-deadline-of-what-stays.md) (fixed, unless its look fails or misses the line): it ended every deadline that its context had seen.
+- [`CLIENT KILL` left a transaction half done](client-kill-splits-a-transaction.md).
+- [A connection showed the lines that it had sold](connection-forgets-its-checkout.md): a checkout's write was not among its connection's own.
+- [An add with a lifetime never expired after a cut](deadline-never-ends-after-a-dropped-renewal.md) (fixed for deadlines that are not degraded): nothing said how long the dropped deadline was to last.
+- [A `plain` login at the deadline showed the guest's line without its details](expiry-hides-a-guests-details.md): a read shows expired units as superseded, like those that a set has replaced.
+- [The feed was wrong about checkouts](feed-was-wrong-about-checkouts.md) (fixed, from level 14): each copy said whether its own step had a sale, and not what had emptied the cart last.
+- [A fresh context could not buy a lowered line](fresh-context-cannot-buy-a-lowered-line.md): units that a checkout hides passed for dots that were issued twice.
+- [`HGETALL` showed an edit without the request that it built on](hgetall-shows-an-edit-before-its-cause.md).
+- [A holder forgot fenced writes whose owners differed only in their order](holder-forgets-other-orders.md) (fixed before any release): fences and stowed writes now both go by the owners' digest.
+- [A merge's late first attempt dropped the deadline of a cart that was never empty](late-graft-drops-a-deadline.md): it was reviewed as if its lines were new.
+- [A merge showed −1 for −3](lowered-zero-hid-a-negative-number.md): a merge brought a zero that its line did not show.
+- [A merge with `max` missed a very low quantity](max-missed-a-very-low-quantity.md).
+- [A merge with `EX` moved its lines, and said that nothing was written](merge-says-nothing-was-written.md): the deadline's write was refused after the lines had moved.
+- [Three ways in which a merge left too many units](merges-count-twice.md) (one fixed, two open): three leftovers of earlier designs, each now with a test.
+- [One oversize command made a pipeline add eleven times](oversize-command-multiplies-adds.md).
+- [A large cluster's panel could take a small side for the large one, and the reverse](panel-is-no-fair-sample.md) (fixed, except under strain): a node in doubt now asks every member, and seats only those that answer.
+- [A short pause refused `CART.ADD … EX`, and go-redis then added twice](pause-refuses-a-lifetime.md).
 - [Reads pass over holders whose disks have failed](reads-pass-over-failed-holders.md): a holder names who else got its writes.
 - [A read passes over holders behind a full link](reads-pass-over-far-holders.md): one slow answer earns a wait.
-- [A flag and a drop that cover a gap stop a cart from expiring](signs-cover-a-gap.md) (open): no deadline can list them, so each later one is void.
+- [A merge that "moved nothing" moved the lines](refused-merge-moves-the-lines.md): its claim stood, and a checkout finished it.
+- [`remove` returned before anything had moved](remove-returned-before-the-move.md): a node that did not answer counted as having nothing to move.
+- [A line that one write removed and added again kept its deleted details](replaced-line-keeps-its-deleted-details.md): the removal took its own new unit for another's.
+- [A planned restart behind HAProxy doubled adds, and failed requests](restart-behind-haproxy.md).
+- [A `set` brought out the details of a guest who had lost](set-shows-a-losing-guests-details.md): they waited only while her units were live.
+- [A flag and a drop that cover a gap stop a cart from expiring](signs-cover-a-gap.md): no deadline can list them, so each later one is void.
+- [`status` counted owners, and not votes](status-counted-owners-and-not-votes.md): an owner that is up may have no vote, and a cover has two.
+- [A stopping node left pipelined transactions unanswered](stopping-node-leaves-transactions-unanswered.md).
+- [A strained node's requests went by silences that were many seconds old](strain-slows-the-probes-of-requests.md): a first read, and a write that lacks nodes, now probe the silent whatever the strain.
+- [A strict checkout was degraded with no fault](strict-checkout-is-degraded-beside-a-removal.md): a removed line is now ceded, and causes no doubt.
+- [A strict checkout sold a line twice as a cut began](strict-checkout-sells-twice.md): only its first read was strict.
+- [A merged line was sold under two ids](thinning-renamed-a-line.md): two functions had different ideas of a line's oldest write.
 - [Ending one attempt's deadline ended the other's renewal](twin-deadlines-end-a-renewal.md): a cart that was renewed in time was lost, after one keyed write went through both sides of a split.
 - [Two checkouts in one data center both get the cart as a cut begins](two-checkouts-as-a-cut-begins.md).
+- [Merges of two guests shared one idempotency key](two-guests-share-an-idempotency-key.md): the guest's key and the id were run together.
+- [`unheard` forgot a cut](unheard-forgot-a-cut.md): one member's message ended the silence of its whole data center.
+- [A checkout with an updated context bought nothing](updated-context-buys-nothing.md): a caveat outlived the line that it described.
+- [Details that `plain` had left out showed on the shopper's later units](waiting-details-pass-to-later-units.md): they were spared like details that show.
 
 ## Hangs, crashes and refusals
 
@@ -323,9 +388,34 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [A node that could not relabel its disk heard no peer](unlabelled-disk-deafens-its-node.md).
 - [A large cluster did not settle across a link that stayed full](upkeep-keeps-a-link-full.md) (fixed in part): hints were put off for ever, pings bred, and upkeep ignored the link.
 - [A line outlived the deadline that came with it](a-line-outlives-its-own-deadline.md): addenda went to the wrong deadlines, which could also lose a line.
+- [Adds to many large carts took gigabytes](adds-to-many-large-carts.md).
 - [An empty slot hid a deleted cart that had moved in](an-empty-slot-hides-a-delete.md): a move never ended, and one copy forgot a delete.
+- [No backup crossed a slow link](backup-never-crosses-a-slow-link.md): a put's time follows its size.
+- [A read through a cover waited for a second voter](cover-waited-for-a-second-voter.md): a fallback's stale hints made a read share its row with an owner that was down.
+- [A fresh context could not be checked out once a merged, retried add had expired](expired-twin-refused-checkouts.md): a context named a twin that no copy had.
+- [With the feed on, large carts that expired together took gigabytes](feed-made-expiries-take-gigabytes.md).
+- [A first read asked nobody until every possible holder had spoken](first-read-asks-nobody.md): it now asks the owners while a late member's word is awaited.
 - [Fresh seeds for renewals find wrong answers](fresh-renewal-seeds.md): 3 of 515, of which one was the checker's.
+- [A full bucket never took a backup again](full-bucket-stays-full.md): pruning comes before the upload.
+- [Pipelined renames were refused while one node was down](gates-refuse-renames.md).
+- [Holders piled up for a whole outage, and reads asked them all](holders-pile-up-in-an-outage.md): a holding now ends at W voters, and a restart or a late backer makes no read ask old holders.
+- [Joins in a row kept a restarted node's ports closed](joins-keep-a-node-closed.md): a new node of a running cluster now expects its list to grow for a bounded time.
+- [Writes to large carts waited out each other's refusals](large-writes-waited-out-refusals.md).
+- [Merges with `max` held a node for seconds](merges-with-max-stalled-a-node.md).
+- [A bucket with Object Lock took no backup](object-lock-takes-no-backup.md): each put has a checksum.
+- [One large cart stopped the feed](one-large-cart-stopped-the-feed.md).
+- [Overload alone refused pipelined edits](overload-refuses-edits.md).
+- [A pause refused the merges of an open connection](pause-refuses-merges.md).
+- [Pipelined HTTP writes that read first were refused](pipelined-http-writes-are-refused.md).
+- [Forty checkouts of a large cart took gigabytes](racing-checkouts-copied-a-large-cart.md).
+- [`/health/reads` passed while every read failed](read-check-counts-owners-without-a-vote.md).
+- [A rolling restart gave Envoy's clients `-MOVED`](restarted-node-forgets-proxies.md).
+- [A pipeline of `SETRANGE`s took gigabytes](short-commands-make-long-strings.md).
+- [SIGTERM waited for an upload](sigterm-waits-for-an-upload.md): a node that stops calls its backup off.
 - [A slow pong bore out a slow clock](slow-pong-bears-out-a-clock.md): an add just after a deadline expired with it.
+- [The Kubernetes stop hook waited 30 s, and not an hour](stop-hook-gives-up.md).
+- [A transaction on two keys could not show a large cart](transaction-cannot-show-a-large-cart.md).
+- [Reads that waited for a cause kept a node silent](waiting-reads-silenced-a-node.md).
 
 ## Bounds
 
@@ -344,7 +434,11 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [Values that replaced nothing grew a row without bound](values-pile-up.md): their number has a bound of its own.
 - [Concurrent and keyed writes passed the limit on a cart without bound](writes-pass-the-limit.md): issuers count what is on its way, and doubt has a ceiling.
 - [The changes that leavers passed on had no limit in bytes](leavers-changes-had-no-limit.md).
+- [Edits whose contexts crossed a cut grew a cart with their square](edits-across-a-cut-grew-a-hot-cart.md).
 - [A hot cart of ever-new items comes close to its limit, and its test can fail](hot-cart-test-has-no-margin.md) (open): on a starved machine its context is 3.0 to 4.3 KB, against a limit of 4,096 bytes.
+- [Resent adds beside checkouts and moves bog down a cart of two lines](resent-adds-and-checkouts-bog-down-a-cart.md) (open, and in part fixed).
+- [Restarts grew a hot cart's context](restarts-grew-a-hot-carts-context.md).
+- [A wide, busy cart's context was too long to send back](wide-cart-context-too-long.md).
 
 ## Tests and examples
 
@@ -357,3 +451,6 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [The checker called a stranded write a stale read](checker-dates-a-removal-too-early.md).
 - [The test of a stopping node could run out of commands](stop-test-runs-out-of-commands.md).
 - [Exports and imports waited for what could not come](transfers-wait-in-vain.md): a slow question, a late move, a full disk or two dead members.
+- [The example mailer reminded shoppers who had bought](mailer-reminded-a-buyer.md): `caught_up` speaks only of the nodes in reach.
+- [Shards of the load generator wrote each other's carts](shards-shared-carts.md): one shard that is told other owners makes three report doubled lines.
+- [The advice to make a line's id unique dropped units](unique-ids-dropped-units.md): two checkouts with one id can hold different adds.
