@@ -15,6 +15,7 @@ A run on 600 nodes stopped serving. Black-box testing of outages on one machine 
 |---|--:|--:|
 | Holders asked for a read, after a stall and a restart | 1.6 | 0.00 |
 | The same beside a late owner, 30 s after a stall of 2 s | 0.44 | 0.00 |
+| Throughput of 36 nodes after failing links and a restart, against before | 46 to 52% | 86%, in one run on three cores |
 
 ## Cause
 
