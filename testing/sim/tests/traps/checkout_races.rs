@@ -5,7 +5,7 @@ mod sales;
 
 use std::cell::RefCell;
 
-use cartwheel_causal::{Change, Selection, TAKINGS_FIELD, Terms, details_of};
+use cartwheel_causal::{Change, TAKINGS_FIELD, Terms, details_of};
 use cartwheel_protocol::errands::checkout::{Checkout, Taken};
 use cartwheel_protocol::errands::merge::Merge;
 use cartwheel_protocol::{Deadline, Edit, Found, Read, Request, Write};
@@ -73,20 +73,15 @@ impl Shop {
     }
 }
 
+/// It says if it is in any doubt.
 fn checkout(key: &str, order: u8) -> Checkout {
-    Checkout {
-        read: Read {
-            strict: true,
-            ..Read::of(cart(key))
-        },
-        w: None,
-        request: [order; 16],
-        selection: Selection::default(),
-    }
+    Checkout::of_all(Read::of(cart(key)), [order; 16])
 }
 
-fn lax(key: &str, order: u8) -> Checkout {
-    Checkout::of_all(Read::of(cart(key)), [order; 16])
+fn strict(key: &str, order: u8) -> Checkout {
+    let mut checkout = checkout(key, order);
+    checkout.read.strict = true;
+    checkout
 }
 
 fn merge([guest, shopper]: &[String; 2], terms: Terms) -> Merge {
@@ -643,7 +638,7 @@ fn answer_on_both_sides_of_a_split() -> (Shop, String) {
         None,
         Change::Add { field, quantity },
     );
-    let answers = [b, a].map(|host| shop.check_out(host, &lax(&key, 7)));
+    let answers = [b, a].map(|host| shop.check_out(host, &checkout(&key, 7)));
     let pens = answers.map(|it| (it.degraded, it.decoded.quantity(b"pen")));
     assert_eq!(pens, [(false, 1), (true, 0)]);
     shop.cluster.heal();
@@ -654,14 +649,14 @@ fn answer_on_both_sides_of_a_split() -> (Shop, String) {
 #[test]
 fn the_next_checkout_of_a_line_that_has_returned_says_that_it_is_degraded() {
     let (mut shop, key) = answer_on_both_sides_of_a_split();
-    let next = shop.check_out(0, &lax(&key, 8));
+    let next = shop.check_out(0, &checkout(&key, 8));
     assert!(next.degraded && next.decoded.quantity(b"pen") == 1);
 }
 
 #[test]
 fn a_strict_checkout_leaves_a_line_that_has_returned_in_the_cart() {
     let (mut shop, key) = answer_on_both_sides_of_a_split();
-    let next = shop.check_out(0, &checkout(&key, 8));
+    let next = shop.check_out(0, &strict(&key, 8));
     assert!(!next.degraded && next.decoded.quantity(b"pen") == 0);
     assert_eq!(shop.shown(&key), "1 pen");
 }
@@ -716,7 +711,7 @@ fn a_merge_leaves_their_price_to_the_units_that_a_checkout_has_reserved() {
 #[test]
 fn a_strict_retry_settles_a_checkout_that_was_answered_on_both_sides_of_a_split() {
     let (mut shop, key) = answer_on_both_sides_of_a_split();
-    let retry = shop.check_out(0, &checkout(&key, 7));
+    let retry = shop.check_out(0, &strict(&key, 7));
     assert_eq!(sold(&retry), 4);
     shop.cluster.run_for(seconds(400));
     let left = read(&mut shop.cluster, 0, &key).decoded;
@@ -763,7 +758,7 @@ fn a_checkout_drops_no_deadline_that_came_with_a_line_which_stays() {
 fn a_line_that_an_answer_beyond_a_split_lacks_is_in_the_cart() {
     let (mut shop, key) = answer_on_both_sides_of_a_split();
     assert_eq!(shop.shown(&key), "1 pen");
-    assert!(shop.check_out(0, &lax(&key, 7)).degraded);
+    assert!(shop.check_out(0, &checkout(&key, 7)).degraded);
     shop.cluster.run_for(seconds(400));
     assert_eq!(shop.shown(&key), "1 pen");
 }

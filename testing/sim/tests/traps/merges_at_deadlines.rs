@@ -213,11 +213,15 @@ fn a_graft_that_comes_again_drops_no_deadline_that_its_lines_have_kept() {
     let (merge, before) = (login(Terms::default()), deadline(&mut cluster));
     let retry_and_removal = |cluster: &mut Cluster| {
         cluster.run_for(seconds(2));
-        assert!(run(cluster, a, &merge).is_some());
-        let (seen, field) = (read(cluster, a, ADA), b"hat"[..].into());
-        save(cluster, a, cart(ADA), Some(&seen), Change::Remove { field });
+        crate::amendments::lag(cluster, a);
+        let b = cluster.owners(&cart(ADA))[1];
+        assert!(run(cluster, b, &merge).is_some());
+        let (seen, field) = (read(cluster, b, ADA), b"hat"[..].into());
+        save(cluster, b, cart(ADA), Some(&seen), Change::Remove { field });
     };
     run_beside(&mut cluster, a, &merge, STEPS - 2, retry_and_removal);
+    cluster.release();
+    cluster.run_for(seconds(5));
     assert_eq!(shown(&mut cluster, a, ADA), "1 mug");
     assert_eq!(deadline(&mut cluster), before);
 }

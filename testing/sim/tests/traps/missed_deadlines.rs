@@ -447,6 +447,21 @@ fn a_clear_does_not_undo_a_renewal_of_a_deadline_that_was_shortened_out_of_sight
     assert_eq!(cluster.shows(large, &key), "1 cup, 1 pen");
 }
 
+#[test]
+fn nor_does_a_clear_that_drops_the_renewal() {
+    let key = cart("k");
+    let (mut cluster, [large, small]) = mug_and_a_cut(&key, Some(500));
+    cluster.save(small, &key, add("cup", 1));
+    renew(&mut cluster, small, &key, 10);
+    renew(&mut cluster, large, &key, 1000);
+    let seen = merges::read(&mut cluster, large, "k");
+    add_one(&mut cluster, large, "k", "pen");
+    cluster.run_for(seconds(11));
+    clear_without_a_look(&mut cluster, large, &seen);
+    heal(&mut cluster);
+    assert_eq!(merges::shown(&mut cluster, large, "k"), "1 cup, 1 pen");
+}
+
 /// Builds before 0.2.0 put the time of the read where a context now has its deadline.
 #[test]
 fn a_clear_drops_a_running_deadline_whatever_time_its_context_has() {

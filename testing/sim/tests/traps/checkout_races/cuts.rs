@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use cartwheel_causal::{Change, Terms};
 use cartwheel_sim::{Host, cart};
 
-use super::{CHECKOUT_STEPS, Shop, checkout, merge, sold};
+use super::{CHECKOUT_STEPS, Shop, merge, sold, strict};
 use crate::merge_races::{Door, Errand, Refused, STEPS, run};
 use crate::merges::{read, save};
 use crate::neighbours;
@@ -35,9 +35,9 @@ fn a_strict_checkout_that_is_cut_off_fails_and_its_retry_settles_it() {
     let (mut shop, mut winners) = (Shop::open(), [0; 2]);
     for (steps, rival) in (0..=CHECKOUT_STEPS).flat_map(|it| [(it, 1), (it, 9)]) {
         let [key, _] = shop.carts();
-        let (order, random) = (checkout(&key, 7), shop.races << 40);
+        let (order, random) = (strict(&key, 7), shop.races << 40);
         let first = shop.cut_after(steps, async |door| order.run(door, random).await);
-        let second = sold(&shop.check_out(shop.hosts[1], &checkout(&key, rival)));
+        let second = sold(&shop.check_out(shop.hosts[1], &strict(&key, rival)));
         heal(&mut shop.cluster);
         let first = match first {
             Ok(taken) => sold(&taken.found),
@@ -57,7 +57,7 @@ fn a_strict_merge_that_is_cut_off_has_moved_nothing_if_it_says_so() {
         let keys = shop.carts();
         let (login, random) = (merge(&keys, Terms::default()), shop.races << 40);
         let first = shop.cut_after(steps, async |door| login.run(door, random).await);
-        let sold = sold(&shop.check_out(shop.hosts[1], &checkout(&keys[0], 7)));
+        let sold = sold(&shop.check_out(shop.hosts[1], &strict(&keys[0], 7)));
         heal(&mut shop.cluster);
         match first {
             Ok(merged) => {
@@ -92,7 +92,7 @@ fn a_merge_that_another_has_finished_does_not_say_that_it_moved_nothing() {
         let mut merging = Errand::new(login.run(&a, 1 << 40));
         merging.advance(4);
         if is_finished {
-            let order = checkout(&keys[0], 7);
+            let order = strict(&keys[0], 7);
             let taken = Errand::new(order.run(&b, 2 << 40)).finish();
             assert_eq!(sold(&taken.unwrap().found), 0);
         }
@@ -105,11 +105,11 @@ fn a_merge_that_another_has_finished_does_not_say_that_it_moved_nothing() {
 #[test]
 fn a_checkout_beside_a_removal_in_another_data_center_is_not_degraded() {
     let (mut shop, mut sales) = (Shop::open(), [0; 2]);
-    for (steps, strict) in (0..=CHECKOUT_STEPS).flat_map(|it| [(it, false), (it, true)]) {
+    for (steps, is_strict) in (0..=CHECKOUT_STEPS).flat_map(|it| [(it, false), (it, true)]) {
         let [key, _] = shop.carts();
         shop.add(&key, "pen", 1);
-        let mut order = checkout(&key, 7);
-        order.read.strict = strict;
+        let mut order = strict(&key, 7);
+        order.read.strict = is_strict;
         let seen = read(&mut shop.cluster, 0, &key);
         let cluster = &RefCell::new(&mut shop.cluster);
         let [mut a, b, _] = shop.hosts.map(|host| Door::new(cluster, host));

@@ -95,20 +95,25 @@ fn a_unit_keeps_its_price_although_a_removals_look_finds_no_owner() {
     }
 }
 
-/// The add is saved in the other two data centers after the removal's look, and its home has yet to hear of that.
+/// The add reaches the nearest other owner between the removal's look and its write, and the removal's home only later.
 #[test]
 fn a_unit_that_is_saved_in_another_data_center_before_a_removal_keeps_its_price() {
-    for removal in removals() {
+    for (removal, lead) in removals()
+        .into_iter()
+        .flat_map(|it| [0, 3].map(|lead| (it.clone(), lead)))
+    {
         let (mut cluster, owners @ [a, _, c]) = priced_mug();
-        let [entry, _] = neighbours(&cluster, a);
-        begin_removal(&mut cluster, entry, removal);
-        cluster.hold(move |item| item.from == entry && item.saves_at_home());
-        cluster.run_until(seconds(1), |it| !it.held().is_empty());
-        cluster.hold(move |item| item.to == a && item.from == c && item.carries_write());
+        let removal = Write {
+            context: Some(read(&mut cluster, a, "k").context()),
+            has_old_context: true,
+            ..Write::of(cart("k"), Edit::Cart(removal))
+        };
+        crate::amendments::lag(&mut cluster, a);
         let add = Write::of(cart("k"), Edit::Cart(vec![add(b"mug")]));
         cluster.begin_unrecorded(c, Request::Write(add.into()));
-        cluster.run_for(millis(60));
-        assert!(cluster.take_unrecorded().is_some());
+        cluster.run_for(millis(lead));
+        cluster.begin_unrecorded(a, Request::Write(removal.into()));
+        cluster.run_for(millis(100));
         cluster.release();
         cluster.run_for(seconds(60));
         assert!(
