@@ -8,7 +8,7 @@ use crate::known_issues::{C, cluster_of};
 
 const FAR_SIDE: [usize; 2] = [C, C + 3];
 
-fn removing(seen: OperationId, items: &[String]) -> Write {
+pub fn removing(seen: OperationId, items: &[String]) -> Write {
     Write {
         changes: items.iter().cloned().map(Change::Remove).collect(),
         ..remove(seen, "")

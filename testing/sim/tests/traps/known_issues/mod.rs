@@ -4,6 +4,7 @@
 //! been fixed: take off its `should_panic`, move it to the other stories, and delete its entry from the documents.
 
 mod bounds;
+mod busy_carts;
 mod changes;
 mod leases;
 mod leaves;

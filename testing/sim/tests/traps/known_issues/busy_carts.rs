@@ -1,0 +1,84 @@
+//! What attestations leave open.
+
+use cartwheel_checker::Change;
+use cartwheel_sim::{add, cart, remove, seconds};
+
+use super::{A, C, cluster_of};
+use crate::attestations::removing;
+
+/// The far owner has never had the lines. Stand-ins have, and miss their swaps.
+#[test]
+#[should_panic = "half of a swap shows"]
+fn a_stand_in_shows_no_half_of_the_swaps_that_it_has_missed() {
+    let items = Vec::from_iter((0..20).map(|it| format!("old{it}")));
+    let [control, lines] = [false, true].map(|crosses| {
+        let (key, mut cluster) = (cart("k"), cluster_of(3));
+        let owners = cluster.owners(&key);
+        let [near, other, far] = owners[..] else {
+            unreachable!()
+        };
+        let far_side = vec![far, (far + 3) % 9];
+        cluster.isolate(&far_side);
+        let cuts = cluster.isolate(&[other]);
+        cluster.run_for(seconds(5));
+        let mut filling = add("hat", 1);
+        (filling.changes).extend(items.iter().map(|it| Change::Add(it.clone(), 1)));
+        cluster.save(near, &key, filling);
+        let has_row = |it: &_| !owners.contains(it) && !cluster.row_on_disk(*it, &key).is_empty();
+        let stand_ins = Vec::from_iter(cluster.hosts().filter(has_row));
+        cluster.isolate(&stand_ins);
+        cuts.into_iter().for_each(|it| cluster.mend(it));
+        cluster.run_for(seconds(20));
+        for item in &items {
+            let mut swap = remove(cluster.read(near, &key), item);
+            swap.changes.push(Change::Add(format!("new {item}"), 1));
+            cluster.save(near, &key, swap);
+        }
+        let seen = cluster.read(if crosses { near } else { far }, &key);
+        let many = Vec::from_iter((0..40).map(|it| format!("item{it}")));
+        cluster.save(far, &key, removing(seen, &many));
+        cluster.mend_all();
+        cluster.isolate(&[far_side, stand_ins].concat());
+        cluster.run_for(seconds(20));
+        let shown = cluster.shows(far, &key);
+        assert!(shown.contains("hat"), "{shown}");
+        shown.matches("old").count()
+    });
+    assert_eq!(control, items.len());
+    assert_eq!(lines, items.len(), "half of a swap shows");
+}
+
+/// Every data center is cut off from the others.
+#[test]
+#[should_panic = "the cart has grown with its edits"]
+fn a_cart_does_not_grow_with_edits_whose_contexts_cross_between_lone_owners() {
+    let [control, grown] = [false, true].map(|crosses| {
+        let (key, mut cluster) = (cart("k"), cluster_of(2));
+        let [near, _, far] = cluster.owners(&key)[..] else {
+            unreachable!()
+        };
+        for dc in [A, C] {
+            cluster.isolate(&[dc, dc + 3]);
+        }
+        let bytes = [0, 1].map(|round| {
+            for number in 0..50 {
+                let item = format!("{round}-{number}");
+                cluster.save(near, &key, add(&item, 1));
+                let seen = cluster.read(near, &key);
+                cluster.save(if crosses { far } else { near }, &key, remove(seen, &item));
+                cluster.save(near, &key, remove(seen, &item));
+                cluster.save(near, &key, add("pen", 1));
+                let seen = cluster.read(near, &key);
+                cluster.save(near, &key, remove(seen, "pen"));
+            }
+            let rows = [near, far].map(|it| cluster.row_on_disk(it, &key).encode().len());
+            rows[0].max(rows[1])
+        });
+        bytes[1].saturating_sub(bytes[0])
+    });
+    assert!(control <= 100, "{control}");
+    assert!(
+        grown <= 100,
+        "the cart has grown with its edits: {grown} bytes"
+    );
+}
