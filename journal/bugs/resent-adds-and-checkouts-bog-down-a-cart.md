@@ -22,7 +22,7 @@ The row went from 309 to 166 KB. The rate still falls, from 123 a second to 13, 
 
 ## Tests
 
-`a_checkouts_record_does_not_repeat_all_that_its_cart_has_removed`.
+`a_checkouts_record_does_not_repeat_all_that_its_cart_has_removed`. `a_cart_that_is_checked_out_does_not_grow_with_resent_adds` is expected to fail: 500 resent adds leave 9,281 bytes, against 3,912.
 
 ## Cost
 

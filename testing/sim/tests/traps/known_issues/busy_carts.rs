@@ -1,10 +1,46 @@
-//! What attestations leave open.
+//! What attestations leave open, and what resent adds leave in a cart that is checked out.
 
-use cartwheel_checker::Change;
+use std::cell::RefCell;
+
+use cartwheel_checker::{Change, Write};
+use cartwheel_protocol::Read;
+use cartwheel_protocol::errands::checkout::Checkout;
 use cartwheel_sim::{add, cart, remove, seconds};
 
-use super::{A, C, cluster_of};
+use super::{A, B, C, cluster_of};
 use crate::attestations::removing;
+use crate::merge_races::{Door, Errand};
+
+/// With no fault, fifty adds at a time each go through two nodes, in different orders. A checkout then empties the cart.
+#[test]
+#[should_panic = "the row grows with every resent add"]
+fn a_cart_that_is_checked_out_does_not_grow_with_resent_adds() {
+    let [control, bytes] = [1, 2].map(|copies| {
+        let (key, mut cluster) = (cart("k"), cluster_of(1));
+        for round in 0..10_u8 {
+            for place in 0..50 {
+                for (entry, number) in [(A, place), (B, 49 - place)].into_iter().take(copies) {
+                    let write = Write {
+                        idempotency_key: Some(50 * u64::from(round) + number),
+                        ..add(if number % 2 == 0 { "mug" } else { "pen" }, 1)
+                    };
+                    cluster.begin(entry, &key, write);
+                }
+            }
+            cluster.run_for(seconds(3));
+            let checkout = Checkout::of_all(Read::of(key.clone()), [round; 16]);
+            let shared = &RefCell::new(&mut cluster);
+            let taken = Errand::new(checkout.run(&Door::new(shared, C), round.into())).finish();
+            assert_eq!(taken.unwrap().found.decoded.quantity(b"mug"), 25);
+        }
+        cluster.run_for(seconds(3));
+        cluster.row_on_disk(C, &key).encode().len()
+    });
+    assert!(
+        bytes <= control + 500,
+        "the row grows with every resent add: {bytes} bytes against {control}"
+    );
+}
 
 /// The far owner has never had the lines. Stand-ins have, and miss their swaps.
 #[test]
@@ -40,8 +76,12 @@ fn a_stand_in_shows_no_half_of_the_swaps_that_it_has_missed() {
         cluster.mend_all();
         cluster.isolate(&[far_side, stand_ins].concat());
         cluster.run_for(seconds(20));
-        let shown = cluster.shows(far, &key);
-        assert!(shown.contains("hat"), "{shown}");
+        let read = cluster.read(far, &key);
+        let shown = cluster.says(read);
+        assert!(
+            shown.contains("hat") && shown.ends_with("(degraded)"),
+            "{shown}"
+        );
         shown.matches("old").count()
     });
     assert_eq!(control, items.len());
