@@ -139,7 +139,7 @@ fn keeps_an_add_after_a_checkout(
     checkout: fn(OperationId) -> Write,
     is_noticed: bool,
 ) {
-    for level in [Level::V12, Level::V13] {
+    for level in [Level::V12, Level::V13, Level::NEWEST] {
         keeps_it_at(level, lifetime, side, checkout, is_noticed);
     }
 }
@@ -192,7 +192,7 @@ fn a_first_deadline_that_is_given_in_a_cut_takes_later_writes_if_nobody_checks_o
 /// The cart is never empty, and the hat's home can see that.
 #[test]
 fn a_renewal_that_outlived_a_clear_with_a_line_takes_what_is_added_beside_that() {
-    [Level::V12, Level::V13]
+    [Level::V12, Level::V13, Level::NEWEST]
         .into_iter()
         .for_each(add_beside_a_line_that_outlived_a_clear);
 }
@@ -217,7 +217,7 @@ fn add_beside_a_line_that_outlived_a_clear(level: Level) {
 /// Neither of the add's two nodes has the deadline.
 #[test]
 fn an_add_through_an_owner_that_missed_a_checkout_takes_no_deadline_that_only_the_third_has() {
-    [Level::V12, Level::V13]
+    [Level::V12, Level::V13, Level::NEWEST]
         .into_iter()
         .for_each(add_through_an_owner_that_missed_a_checkout);
 }

@@ -175,7 +175,7 @@ fn a_unit_that_a_removal_could_not_see_has_only_the_details_that_were_sent_with_
 
 #[test]
 fn a_removal_has_a_date_only_while_an_earlier_release_may_correct_a_merge() {
-    for (level, dates) in [(Level::V12, 1), (Level::V13, 0)] {
+    for (level, dates) in [(Level::V12, 1), (Level::V13, 0), (Level::NEWEST, 0)] {
         let (mut cluster, [a, ..]) = nine_at(level, &cart("k"));
         edit(&mut cluster, a, [priced(b"mug"), priced(b"pen")].concat());
         for removal in removals() {
