@@ -285,7 +285,13 @@ fn a_removed_node_can_hand_a_large_cart_over_a_thin_link_too() {
     cluster.start(a);
     cluster.run_for(seconds(5));
     // As in a large cluster, where its own pings seldom reach any one member.
-    cluster.hold(move |item| item.from == a && !item.is_background() && !item.answers_ping());
+    // Its steps get through, since the row's frame must follow any that it has taken.
+    cluster.hold(move |item| {
+        item.from == a
+            && !item.is_background()
+            && !item.answers_ping()
+            && !item.perhaps().asks_witness()
+    });
     assert!(cluster.run_until(seconds(500), |cluster| cluster.holders(&key).contains(&b)));
     cluster.finish_slowly();
     assert_eq!(cluster.shows(b, &key), format!("1 {item}"));
