@@ -434,6 +434,25 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic = "the zero hides her mugs"]
+    fn a_guests_zero_does_not_hide_a_number_that_a_merge_out_of_sight_copied() {
+        let nothing = &Row::default();
+        let hers = sent(&plain(), "phone", &with(1, &[add("mug", 7)]), nothing);
+        let zero = sent(
+            &Terms::default(),
+            "laptop",
+            &with(2, &[set("mug", 0)]),
+            nothing,
+        );
+        let both = hers.merge(&zero);
+        assert_eq!(
+            mugs(&both),
+            Some(Value::Number(7)),
+            "the zero hides her mugs"
+        );
+    }
+
+    #[test]
     #[should_panic = "the price is lost"]
     fn a_line_that_only_one_side_copied_as_plain_keeps_its_details() {
         let guest = with(1, &[add("mug", 1), price("899")]);

@@ -152,3 +152,22 @@ fn commands_that_are_not_awaited_keep_their_order_across_two_nodes() {
         Ok(())
     });
 }
+
+#[test]
+#[should_panic = "the repeat has deleted a later add"]
+fn a_deadline_request_that_is_repeated_with_no_idempotency_key_deletes_no_later_add() {
+    run(|| {
+        let cluster = one_node(&[])?;
+        let (mut redis, mut http) = (redis(&cluster)?, cluster.client(NODE));
+        for item in ["mug", "pen"] {
+            redis.call(&format!("HSET k {item} 1"))?;
+            (http.send("PUT", "/v1/carts/k/deadline", &[], br#"{"seconds": 0}"#)?).json()?;
+        }
+        assert_eq!(
+            redis.say("HGET k pen")?,
+            "1",
+            "the repeat has deleted a later add"
+        );
+        Ok(())
+    });
+}

@@ -797,6 +797,26 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic = "the cart has lost its deadline"]
+    fn a_degraded_deadline_holds_although_it_missed_a_renewal_and_a_checkout() {
+        let key = cart("k");
+        let (mut cluster, [large, small]) = mug_and_a_cut(&key, Some(60));
+        notice_the_cut(&mut cluster, large, &key);
+        renew(&mut cluster, large, &key, 60);
+        let read = cluster.read(large, &key);
+        cluster.save(large, &key, clear(read));
+        cluster.save(small, &key, add("pen", 1));
+        renew(&mut cluster, small, &key, 60);
+        heal(&mut cluster);
+        cluster.run_for(seconds(200));
+        assert_eq!(
+            cluster.shows(large, &key),
+            "nothing",
+            "the cart has lost its deadline"
+        );
+    }
+
+    #[test]
     #[should_panic = "the pen has lost its deadline"]
     fn a_clear_that_cannot_see_a_line_leaves_it_its_deadline() {
         let key = cart("k");

@@ -218,6 +218,19 @@ fn a_cart_that_is_checked_out_in_an_outage_leaves_at_most_forty_bytes() {
 mod known_issues {
     use super::*;
 
+    #[test]
+    #[should_panic = "the removal is late"]
+    fn a_removal_of_details_is_saved_in_time_as_every_owner_is_cut_off() {
+        let (mut cluster, [a, ..]) = priced_mug();
+        let side = neighbours(&cluster, a);
+        let page = read(&mut cluster, side[0], "k");
+        cluster.isolate(&side);
+        let began = cluster.now();
+        save(&mut cluster, side[0], cart("k"), Some(&page), Change::Clear);
+        let took = cluster.now() - began;
+        assert!(took <= seconds(2), "the removal is late: {took:?}");
+    }
+
     /// Only clocks could tell this from a run in which the add comes last, and must not get the price.
     #[test]
     #[should_panic = "the price is lost"]
