@@ -182,6 +182,7 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [Doubt about a client delays its write](doubt-delays.md): a write whose client may have gone waits for it, and only a close that has been seen refuses it.
 - [A cut-off side fails one check, and goes on selling](failing-over.md): a check for balancers, stale reads by prefix, and how a proxy is known.
 - [After its first write, a checkout or a merge finishes or says "unconfirmed"](finishing-or-unconfirmed.md): a strict checkout cedes what is in doubt before its verdict, so that no doubt is left for its answer.
+- [Level 14, and searching unfinished upgrades](level-14.md): upgrades roll from 0.4.0, and the random search now runs at the level that an unfinished upgrade has.
 - [Tokens that are limited to some keys](limited-tokens.md): the doors check each parsed request against the token's prefixes, and refuse whatever they cannot narrow.
 - [A half-moved line counts once, however it comes back](lines-that-go-round.md) (current, from level 13): a retry copied a plain number that held its own first copy. It now first ends what has been passed on.
 - [Seconds behind](seconds-behind.md): a node counts from when it last had all that a source had, since the log has no times.
@@ -227,6 +228,7 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [What a search of features in every mode found](features-in-every-mode.md) (fixed): a clock that had jumped, two wrong words of the feed, and two races of checkouts.
 - [Tests that ask for less at level 13](looser-tests-at-level-13.md) (open).
 - [The promises, checked at level 13](promise-check-at-level-13.md): It found a loss by twin deadlines, which is fixed, and two checkouts that both win as a cut begins, which is fixed too.
+- [Tests that were replaced at level 14](replaced-tests-at-level-14.md) (open).
 - [The journal's words](words.md).
 
 ## Speed and scale
