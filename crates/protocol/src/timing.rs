@@ -123,6 +123,8 @@ pub(crate) mod serve {
     /// second is for one whose own packets still arrive.
     pub const GIVE_UP: Duration = millis(3100);
     pub const GIVE_UP_IF_HEARD: Duration = millis(7100);
+    /// A write waits no longer than this for word of a peer's disk that may be in a backlog.
+    pub const GIVE_UP_IF_BEHIND: Duration = millis(30_000);
     /// Between the probes of one peer, and between calls to all that are silent.
     pub const PROBE_PAUSE: Duration = millis(100);
     pub const RECALL_PAUSE: Duration = millis(500);

@@ -35,8 +35,9 @@ use super::{Concern, CopyNews, Item, Reply, Request, State, Tag, ToReplica, Word
 use crate::message::Id;
 use crate::timing::health::LONGEST_PRESUMED_ROUND_TRIP;
 use crate::timing::serve::{
-    ALARM_AFTER, CATCHING_UP_MEMORY, GIVE_UP, GIVE_UP_IF_HEARD, HUNG_PATIENCE, LATE_ANSWER,
-    LATE_WORK, LONG_ROUND_TRIP, LONGEST_FOUNDING, PROBE_PAUSE, REJOIN, SLOWNESS_MEMORY, VOTE_TRIAL,
+    ALARM_AFTER, CATCHING_UP_MEMORY, GIVE_UP, GIVE_UP_IF_BEHIND, GIVE_UP_IF_HEARD, HUNG_PATIENCE,
+    LATE_ANSWER, LATE_WORK, LONG_ROUND_TRIP, LONGEST_FOUNDING, PROBE_PAUSE, REJOIN,
+    SLOWNESS_MEMORY, VOTE_TRIAL,
 };
 use crate::timing::write::MICROS_PER_BYTE;
 use crate::{Map, Time, item, pieces};
@@ -163,6 +164,8 @@ struct Peer {
     answered: Time,
     /// When the packet that it last answered was sent.
     reached: Time,
+    /// The same of its last answer that later ones had long overtaken, and when that came. Its state may be behind such answers.
+    straggler: Option<[Time; 2]>,
     debts: Debts,
     blocked: Blocked,
     /// Whether any request waits to see that it answers.
@@ -470,7 +473,18 @@ impl Peers {
 
     /// As [`Self::may_yet_serve`], for a write that began `since` then. Word that a node has no disk may be older than that.
     pub fn may_yet_store(&self, node: NodeId, since: Time) -> bool {
-        let is_old_news = |peer: &Peer| peer.link != Standing::Silent && peer.reached < since;
+        // A fresh answer may have overtaken its state. That backlog is taken to last while its round trips are long.
+        let is_behind = |peer: &Peer| {
+            peer.straggler.is_some_and(|[sent, came]| {
+                sent < since
+                    && since <= came
+                    && (self.now - came < GIVE_UP || peer.is_far)
+                    && self.now - since < GIVE_UP_IF_BEHIND
+            })
+        };
+        let is_old_news = |peer: &Peer| {
+            peer.link != Standing::Silent && (peer.reached < since || is_behind(peer))
+        };
         let is_full = self
             .records
             .get(&node)
@@ -784,7 +798,11 @@ impl Peers {
             peer.recovered = Some(now);
         }
         if let Some(took) = round_trip {
-            (peer.answered, peer.reached) = (now, peer.reached.max(now.saturating_sub(took)));
+            let sent = now.saturating_sub(took);
+            (peer.answered, peer.reached) = (now, peer.reached.max(sent));
+            if peer.reached - sent > LONG_ROUND_TRIP {
+                peer.straggler = Some([sent, now]);
+            }
             let is_far = now - peer.reached > LONG_ROUND_TRIP;
             let has_moved = std::mem::replace(&mut peer.is_far, is_far) != is_far;
             if has_moved && !is_far {
