@@ -172,7 +172,8 @@ pub(crate) fn beat(local: &mut Local) {
 
 fn ask_for_leases(local: &mut Local, timed: Reading) {
     for (grantor, shared) in local.leases.shared.closest_peers() {
-        if local.is_reachable(grantor) {
+        // A lease from one that is swamped would have run out before it came.
+        if local.is_reachable(grantor) && !local.peers.is_swamped(grantor) {
             let terms = Terms {
                 run: local.run,
                 shared,

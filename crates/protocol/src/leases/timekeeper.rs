@@ -129,7 +129,8 @@ pub(crate) fn ask_time(local: &mut Local) {
     {
         keeper.questions.clear();
     }
-    let may_ask = keeper.paid_until <= now + QUESTION_PACE * QUESTIONS_AT_ONCE;
+    let may_ask = keeper.paid_until <= now + QUESTION_PACE * QUESTIONS_AT_ONCE
+        && !local.peers.is_swamped(node);
     if may_ask && keeper.wanted > keeper.put && local.peers.link(node) != Standing::Silent {
         keeper.paid_until = keeper.paid_until.max(now) + QUESTION_PACE;
         keeper.put += 1;

@@ -240,7 +240,8 @@ impl Local {
                 && !seat.has_agreed_since(half_spent)
                 && !self.is_down(node)
             {
-                self.panel.seats[place].next_ask = self.now + ASK_INTERVAL;
+                let rounds = if self.peers.is_swamped(node) { 8 } else { 1 };
+                self.panel.seats[place].next_ask = self.now + ASK_INTERVAL * rounds;
                 ping(self, node);
             }
         }

@@ -19,6 +19,7 @@ const STRETCH: u32 = 8;
 /// Two such syncs take the rest of a write's bound, once its patience has ended.
 const SLOW_STORE: Duration = Duration::from_millis(300);
 const OUTPOSTS_TERM: Duration = Duration::from_secs(10);
+const SWAMPED: Duration = Duration::from_secs(2);
 const SWEPT_AT_ONCE: usize = 100;
 const EVIDENCE_PER_MEMBER: Duration = Duration::from_millis(2);
 
@@ -189,6 +190,11 @@ impl Peers {
     /// Whether the channel would have taken such a round trip for silence.
     pub fn passes_for_silence(&self, node: NodeId, round_trip: Duration) -> bool {
         round_trip > self.channel.patience(node)
+    }
+
+    /// Whether its last answer took seconds. That is mostly a queue, at either end, which work of no use must not keep full.
+    pub fn is_swamped(&self, node: NodeId) -> bool {
+        (self.records.get(&node)).is_some_and(|it| it.last_round_trip() >= SWAMPED)
     }
 
     /// Whether it has answered nothing promptly since then.
