@@ -11,6 +11,6 @@ summary: "all that was left of its claim was the details."
 
 **Cause.** The `set` had replaced the claimed units, so the sweep moved only their details.
 
-**Fix.** The line that stays [gets a copy](../details-and-the-last-unit.md), and a graft has no details without a unit of their line.
+**Fix.** The line that stays [gets a copy](../details-and-the-last-unit.md), and a graft has no details of a line that stays whole. A first version sent none without a unit at all. That lost the details of a line which a merge in a cut had moved without seeing them, as `a_merge_in_a_cut_keeps_the_details_that_it_has_not_seen` showed.
 
 **Tests.** `the_sweep_leaves_its_details_with_a_line_that_was_set_after_its_merge_stopped`.

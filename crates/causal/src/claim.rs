@@ -437,8 +437,9 @@ impl Attempt {
             dropped = among(&dropped, &Row::merge_all(&mut Vec::from_iter(claimed)));
         }
         let unwanted = self.unwanted(cart, lines, ours, &whole);
-        // Details go nowhere without a unit of their line.
-        let is_lone = |it: &&[u8]| item_detailed_by(it).is_some_and(|item| !lines.has_line(item));
+        // Details do not go without a line that stays. They do follow one that an earlier merge has moved.
+        let stays = |item: &[u8]| !lines.has_line(item) && stored.has_line(item);
+        let is_lone = |it: &&[u8]| item_detailed_by(it).is_some_and(stays);
         let lone = whole.only_fields(whole.fields_under(&[]).filter(is_lone));
         let graft = whole.without(&lone).without(&unwanted);
 
