@@ -409,12 +409,14 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [Pipelined HTTP writes that read first were refused](pipelined-http-writes-are-refused.md).
 - [Forty checkouts of a large cart took gigabytes](racing-checkouts-copied-a-large-cart.md).
 - [`/health/reads` passed while every read failed](read-check-counts-owners-without-a-vote.md).
+- [A starved node refused a write on word of a disk that was in its backlog](refused-on-a-state-in-a-backlog.md).
 - [A rolling restart gave Envoy's clients `-MOVED`](restarted-node-forgets-proxies.md).
 - [A pipeline of `SETRANGE`s took gigabytes](short-commands-make-long-strings.md).
 - [SIGTERM waited for an upload](sigterm-waits-for-an-upload.md): a node that stops calls its backup off.
 - [A slow pong bore out a slow clock](slow-pong-bears-out-a-clock.md): an add just after a deadline expired with it.
 - [The Kubernetes stop hook waited 30 s, and not an hour](stop-hook-gives-up.md).
 - [A transaction on two keys could not show a large cart](transaction-cannot-show-a-large-cart.md).
+- [Leases and the panel kept a starved node's queue full](upkeep-swamps-a-starved-node.md) (eased): no lease, time or backing is asked at the usual pace of a peer whose answers take seconds.
 - [Reads that waited for a cause kept a node silent](waiting-reads-silenced-a-node.md).
 
 ## Bounds
