@@ -82,39 +82,51 @@ fn checkout(key: &str, order: u8) -> Checkout {
     checkout
 }
 
-/// Runs again, with strict checkouts, each story that demands no degraded answer.
-mod strictly {
-    macro_rules! again {
-        ($($story:ident,)*) => {$(
-            #[test]
-            fn $story() {
-                super::ARE_ALL_STRICT.set(true);
-                super::$story();
-            }
-        )*};
-    }
+/// Runs stories again, with strict checkouts.
+fn strictly(stories: &[fn()]) {
+    ARE_ALL_STRICT.set(true);
+    stories.iter().for_each(|story| story());
+}
 
-    again! {
+#[test]
+fn strict_checkouts_keep_the_rules_beside_a_moving_merge() {
+    strictly(&[a_checkout_gets_no_line_that_a_merge_is_moving]);
+}
+
+#[test]
+fn strict_checkouts_keep_the_rules_beside_rivals() {
+    strictly(&[
         two_checkouts_in_one_data_center_get_one_cart_between_them_as_it_is_cut_off,
-        a_checkout_gets_no_line_that_a_merge_is_moving,
         of_two_checkouts_in_two_data_centers_one_gets_each_line,
         a_checkout_that_cedes_a_line_keeps_the_others,
-        a_checkout_finishes_a_merge_that_has_stopped,
         the_retry_of_a_checkout_that_has_a_rival_cedes_the_line,
-        a_checkout_with_w_1_is_on_a_majority_before_it_answers,
-        a_checkout_that_is_stored_after_a_merge_takes_nothing_from_the_shopper,
-        a_checkout_beside_a_merge_and_a_clear_gets_nothing,
         a_line_that_a_retry_has_sold_goes_to_nobody_else,
         a_retry_answers_as_its_first_attempt_does_although_that_has_yet_to_cede,
+    ]);
+}
+
+#[test]
+fn strict_checkouts_keep_the_rules_with_their_retries() {
+    strictly(&[
         a_line_that_a_retry_has_sold_stays_so_although_the_first_attempt_writes_late,
         attempts_at_a_checkout_that_read_different_lines_all_get_the_same,
         a_checkout_that_has_died_is_finished_by_the_next,
+    ]);
+}
+
+#[test]
+fn strict_checkouts_keep_the_other_rules() {
+    strictly(&[
+        a_checkout_finishes_a_merge_that_has_stopped,
+        a_checkout_with_w_1_is_on_a_majority_before_it_answers,
+        a_checkout_that_is_stored_after_a_merge_takes_nothing_from_the_shopper,
+        a_checkout_beside_a_merge_and_a_clear_gets_nothing,
         a_checkout_keeps_its_turn_until_its_lines_have_left,
         a_unit_that_is_added_during_a_checkout_keeps_its_price,
         a_merge_leaves_their_price_to_the_units_that_a_checkout_has_reserved,
         a_checkout_drops_no_deadline_that_came_with_a_line_which_stays,
         a_checkout_ends_although_its_cart_fills_meanwhile,
-    }
+    ]);
 }
 
 fn strict(key: &str, order: u8) -> Checkout {
