@@ -39,7 +39,8 @@ fn the_other_drivers_get_right_answers_and_fail_over() {
 #[test]
 fn a_hot_cart_stays_small_through_a_split_and_its_issuers_death() {
     run(
-        "hot-cart --new-items --nodes-per-dc 3 --partitions 64 --writes 500 --reads 250 --others 200 --seconds 10",
+        "hot-cart --new-items --nodes-per-dc 3 --partitions 64 --writes 500 --reads 250 --others 200 --seconds 10 \
+         --most-bytes 2600",
     );
 }
 

@@ -10,8 +10,6 @@ use crate::plot::{add_latency_panel, by_window};
 use crate::show::{Show, WARM_UP};
 use crate::stage::{Stage, addresses};
 
-const MOST_METADATA_BYTES: f64 = 4096.0;
-
 #[derive(clap::Args)]
 #[group(id = "hot-cart")]
 pub struct Args {
@@ -37,6 +35,9 @@ pub struct Args {
     /// The split lasts from 30% to 45% of this, and the issuer is dead from 60% to 70%
     #[arg(long, default_value_t = 600)]
     seconds: u64,
+    /// The limit on its context, and on the metadata of each copy
+    #[arg(long, default_value_t = 4_096)]
+    most_bytes: u32,
     #[command(flatten)]
     pub stage: Stage,
 }
@@ -188,8 +189,8 @@ pub fn run(args: &Args) -> Result<Findings> {
         findings.count(
             &format!("Largest {what}"),
             format!("{bytes} bytes"),
-            "4,096",
-            bytes < MOST_METADATA_BYTES,
+            &args.most_bytes.to_string(),
+            bytes < f64::from(args.most_bytes),
         );
         // Writes in flight leave gaps, so these depend on the machine's speed too.
         let (early, late) = (largest(points, 0.1, 0.2), largest(points, 0.9, 1.0));
@@ -207,7 +208,7 @@ pub fn run(args: &Args) -> Result<Findings> {
     plot.panel(
         "Largest context and metadata, bytes",
         lines,
-        &[MOST_METADATA_BYTES],
+        &[f64::from(args.most_bytes)],
     );
     findings.plot = Some(plot);
     show.conclude(&args.stage, &mut findings)?;

@@ -149,6 +149,11 @@ impl Shoppers {
             editors: VecDeque::new(),
             editors_wanted: match load.workload {
                 Workload::Holiday => 1024,
+                // An old context's `set` brings a removed item back. So a slower run has fewer, or its cart would only fill up.
+                Workload::HotCartNewItems if let Some(rate) = load.rate => {
+                    let writes = rate / (1.0 + load.reads_per_write);
+                    ((256.0 * writes / HOTTEST_WRITES_PER_SECOND) as usize).clamp(16, 256)
+                }
                 Workload::HotCart | Workload::HotCartNewItems => 256,
                 Workload::Shop | Workload::NewKeys | Workload::Cassandra => 0,
             },
