@@ -66,3 +66,10 @@ Two bugs were called fixed while a part remained: a removal with no owner in rea
 The record of that decision argued that no store can keep the price of a unit that was added beyond a split. That does not hold. It shows that no store can tell whether the add or the removal came first, if a whole side's clocks may be wrong. With good clocks it covers only requests that are closer than their error.
 
 No promise asks for that order. The two requests are concurrent in both runs, the shopper who added saw the price in both, and the manual says that a line which survives a removal keeps its details. A store could keep them both times. Dates were tried and failed, which is an attempt and no proof. The record now calls it a choice.
+
+## Checked later
+
+| Test | Change | Verdict of a model that had not written it |
+|---|---|---|
+| `a_removed_node_can_hand_a_large_cart_over_a_thin_link_too` | Its rule lets steps through | The old one was wrong, since no frame can overtake a step that is held for ever. Its limits and assertions are the same |
+| `a_hot_cart_stays_small_through_a_split_and_its_issuers_death` | Fewer waiting editors, and a lower limit | [Wrong before, and made stricter after the check](bugs/hot-cart-test-has-no-margin.md) |

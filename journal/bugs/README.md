@@ -437,7 +437,7 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [Concurrent and keyed writes passed the limit on a cart without bound](writes-pass-the-limit.md): issuers count what is on its way, and doubt has a ceiling.
 - [The changes that leavers passed on had no limit in bytes](leavers-changes-had-no-limit.md).
 - [Edits whose contexts crossed a cut grew a cart with their square](edits-across-a-cut-grew-a-hot-cart.md).
-- [A hot cart of ever-new items comes close to its limit, and its test can fail](hot-cart-test-has-no-margin.md) (open): on a starved machine its context is 3.0 to 4.3 KB, against a limit of 4,096 bytes.
+- [A hot cart of ever-new items comes close to its limit, and its test can fail](hot-cart-test-has-no-margin.md) (the test is replaced): on a starved machine its context is 3.0 to 4.3 KB, against a limit of 4,096 bytes.
 - [Resent adds beside checkouts and moves bog down a cart of two lines](resent-adds-and-checkouts-bog-down-a-cart.md) (open, and in part fixed).
 - [Restarts grew a hot cart's context](restarts-grew-a-hot-carts-context.md).
 - [A wide, busy cart's context was too long to send back](wide-cart-context-too-long.md).

@@ -25,8 +25,11 @@ The first is the test's fault. It runs at a tenth of the scenario's rate, but ke
 |---|--:|--:|
 | Before [seals](../seals-and-attestations.md) | 6 | 3,490 to 4,184 |
 | With them | 9 | 3,096 to 3,974 |
-| With editors in proportion to the rate, which leaves 24 to 31 lines | 8 | Under 2,000 |
+| With editors in proportion to the rate, which leaves 24 to 31 lines | 20 | 1,371 to 1,835 |
 
 Seals gave no margin, since the run ends three seconds after its last fault. A limit for each line would have failed in the same runs, which had more metadata and not more lines.
 
-**The replacement.** The editors go by the rate, so a run at the full rate is as it was. The test's limit falls from 4,096 to 2,600, which is more than the 32 lines that it no longer has. So it allows no more beside the lines than it did. The scenario of twenty items keeps its old contexts.
+**The replacement.** The editors go by the rate, so a run at the full rate is as it was. The test's limit falls from 4,096 to 2,250.
+
+A model that had not written it found a first version, with 2,600, less strict in two ways. It had more room for each line, and its contexts no longer spanned the faults. So the limit is lower, and a second test runs the twenty items, which keep their 256 editors. Eight runs of that had 1,328 to 1,755, and its limit is 2,400.
+Old contexts together with ever-new items are now tested on real nodes only at the full rate.

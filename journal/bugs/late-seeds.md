@@ -91,3 +91,8 @@ The link was offered about four times what it carries, nearly all in pings and p
 
 The last would put long and healthy links on TCP. The chosen rule lasts 30 s, ends with a quick answer or a stalled stream, and is only for a cluster of up to 25, whose streams are ready.
 Seed 742 now passes, and is back in the search. Of fresh seeds, 3 in 608 had a late write, against 2 in 478 before. The further one, 81000524, takes 24 s behind links of 4 s, with this rule or without, and was not traced.
+
+## At level 14
+
+Seed 3000000000330 had writes of 37.6 s on one build, which is more than may be listed. All links of one data center had round trips of 8 s, and a write with `w=3` waited for four and a half of them.
+It passes since a later change, but only because that gave it another run. Which of those rounds could be spared was not traced.

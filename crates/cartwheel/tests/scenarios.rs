@@ -40,7 +40,15 @@ fn the_other_drivers_get_right_answers_and_fail_over() {
 fn a_hot_cart_stays_small_through_a_split_and_its_issuers_death() {
     run(
         "hot-cart --new-items --nodes-per-dc 3 --partitions 64 --writes 500 --reads 250 --others 200 --seconds 10 \
-         --most-bytes 2600",
+         --most-bytes 2250",
+    );
+}
+
+/// Its contexts are older than the faults are long.
+#[test]
+fn a_hot_cart_of_twenty_items_stays_small_although_its_edits_span_those_faults() {
+    run(
+        "hot-cart --nodes-per-dc 3 --partitions 64 --writes 500 --reads 250 --others 200 --seconds 10 --most-bytes 2400",
     );
 }
 
