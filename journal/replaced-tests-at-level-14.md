@@ -73,3 +73,5 @@ No promise asks for that order. The two requests are concurrent in both runs, th
 |---|---|---|
 | `a_removed_node_can_hand_a_large_cart_over_a_thin_link_too` | Its rule lets steps through | The old one was wrong, since no frame can overtake a step that is held for ever. Its limits and assertions are the same |
 | `a_hot_cart_stays_small_through_a_split_and_its_issuers_death` | Fewer waiting editors, and a lower limit | [Wrong before, and made stricter after the check](bugs/hot-cart-test-has-no-margin.md) |
+
+One change has had no such check. The planted bug `a-write-waits-for-its-look-without-end` is now marked `also_is_enough`, since a removal of details looks twice, and so needs its further place. Its story no longer shows that the first place defends anything.

@@ -94,5 +94,7 @@ Seed 742 now passes, and is back in the search. Of fresh seeds, 3 in 608 had a l
 
 ## At level 14
 
+CI lists 28 of its 4,000 or so seeds, against 27 at level 13, and 4 of the 500 that begin in an unfinished upgrade. Of 1,300 fresh seeds with outages 37 were late, against 28 before holdings could end.
+
 Seed 3000000000330 had writes of 37.6 s on one build, which is more than may be listed. All links of one data center had round trips of 8 s, and a write with `w=3` waited for four and a half of them.
 It passes since a later change, but only because that gave it another run. Which of those rounds could be spared was not traced.
