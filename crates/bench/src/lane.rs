@@ -151,8 +151,7 @@ impl Lane {
                         && (due as i64) < now.min(end)
                         && self.in_flight < MOST_IN_FLIGHT
                     {
-                        let operation = self.shoppers.next();
-                        self.launch(operation, due as i64);
+                        self.launch_next(due as i64);
                         due += mean_gap * self.rng.sample::<f64, _>(Exp1);
                     }
                     if now >= next_tick {
@@ -161,8 +160,7 @@ impl Lane {
                 }
                 None if now < end => {
                     while self.in_flight < closed_in_flight {
-                        let operation = self.shoppers.next();
-                        self.launch(operation, now);
+                        self.launch_next(now);
                     }
                 }
                 _ if self.in_flight == 0 => break,
@@ -247,6 +245,14 @@ impl Lane {
                 );
             }
         }
+    }
+
+    fn launch_next(&mut self, due: i64) {
+        let operation = self.shoppers.next();
+        let copy = self.shoppers.second_copy(&operation);
+        self.has_retried |= copy.is_some();
+        self.launch(operation, due);
+        copy.into_iter().for_each(|it| self.launch(it, due));
     }
 
     fn launch(&mut self, operation: Operation, due: i64) {

@@ -94,6 +94,17 @@ pub struct Load {
     #[arg(long)]
     pub idempotency_keys: bool,
 
+    // Gains a test of the twins that retries leave in a row. Off because a shop resends only after a timeout. Turn it on after
+    // a change to a cart's metadata. See journal/troubled-hot-carts.md.
+    /// The share of writes that also go to a second data center, with the same idempotency key.
+    #[arg(long, default_value_t = 0.0, value_name = "SHARE", value_parser = share, requires = "idempotency_keys")]
+    pub sent_twice: f64,
+
+    // Gains a test of contexts that cross a cut. Off because a device mostly stays with one data center. Turn it on as the last.
+    /// The share of edits that go to another data center than their read.
+    #[arg(long, default_value_t = 0.0, value_name = "SHARE", value_parser = share)]
+    pub crossing: f64,
+
     /// Threads that send.
     #[arg(long, default_value_t = 2, value_parser = at_least(1u64))]
     pub threads: u64,
@@ -162,8 +173,8 @@ impl Load {
                 "--workload shop sends Redis commands; use --driver pipelined or unpipelined"
             );
             anyhow::ensure!(
-                !self.after && !self.idempotency_keys,
-                "--workload shop sends hash commands, which have no place for --after or --idempotency-keys"
+                !self.after && !self.idempotency_keys && self.crossing == 0.0,
+                "--workload shop sends hash commands, which have no place for --after, --idempotency-keys or --crossing"
             );
         }
         Ok(())
@@ -229,6 +240,11 @@ impl FromStr for Shard {
             _ => Err("write INDEX/COUNT, counting from 0, such as 0/4"),
         }
     }
+}
+
+fn share(text: &str) -> Result<f64, &'static str> {
+    let share = text.parse().ok().filter(|it| (0.0..=1.0).contains(it));
+    share.ok_or("give a number from 0 to 1")
 }
 
 fn at_least<T>(least: T) -> impl Fn(&str) -> Result<T, String> + Clone

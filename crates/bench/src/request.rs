@@ -19,7 +19,7 @@ pub enum Change {
     Clear,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Request {
     Read {
         after: Option<Arc<[u8]>>,

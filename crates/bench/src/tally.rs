@@ -173,6 +173,7 @@ impl Tally {
         match outcome {
             Outcome::Wrong(why) => return self.wrong(why),
             Outcome::Refused => return self.refused(answer),
+            Outcome::SavedAgain => return counts.degraded_writes += u64::from(answer.degraded),
             Outcome::Read(verdict) => {
                 counts.reads += 1;
                 counts.exact_reads += u64::from(verdict.exact);

@@ -84,6 +84,18 @@ impl Cluster {
         self.shape_all()
     }
 
+    /// Cuts each group off from all other nodes, in place of the cuts so far. A link that is cut in both never works meanwhile.
+    pub fn cut_off_only(&mut self, groups: &[Vec<String>]) -> Result<()> {
+        self.launcher.network.cuts.clear();
+        self.end(|kind| matches!(kind, FaultKind::Cut { .. }));
+        for group in groups {
+            let others = self.names_except(group);
+            self.note_cut(group.clone(), others.clone());
+            self.note_cut(others, group.clone());
+        }
+        self.shape_all()
+    }
+
     /// Delays all that passes between these nodes and the others, by this much each way.
     pub fn slow_down(&mut self, names: &[impl AsRef<str>], delay: Duration) -> Result<()> {
         let (near, far) = (owned(names), self.names_except(names));

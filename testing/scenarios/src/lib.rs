@@ -19,6 +19,7 @@ mod rejoin;
 mod repair;
 mod show;
 mod stage;
+mod troubled_cart;
 
 use anyhow::Result;
 
@@ -31,6 +32,8 @@ pub enum Scenario {
     Rejoin(rejoin::Args),
     /// One cart takes 5,000 writes a second through 30 nodes, a split and its issuer's death
     HotCart(hot_cart::Args),
+    /// One cart takes keyed, resent and crossing writes through a long outage, failing links and restarts
+    TroubledCart(troubled_cart::Args),
     /// One object under read-then-write clients, and another under blind puts
     HotObject(hot_object::Args),
     /// Nodes join, leave and crash under load
@@ -53,6 +56,7 @@ impl Scenario {
             Self::Holiday(args) => holiday::run(args),
             Self::Rejoin(args) => rejoin::run(args)?.publish(&args.stage),
             Self::HotCart(args) => hot_cart::run(args)?.publish(&args.stage),
+            Self::TroubledCart(args) => troubled_cart::run(args)?.publish(&args.stage),
             Self::HotObject(args) => hot_object::run(args)?.publish(&args.stage),
             Self::Churn(args) => churn::run(args)?.publish(&args.stage),
             Self::LargerThanMemory(args) => large::run(args)?.publish(&args.stage),

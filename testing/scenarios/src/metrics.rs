@@ -17,7 +17,13 @@ pub const STALLED_COMMITS: &str = "cartwheel_disk_stalled_commits_total";
 pub const ROWS_SCANNED: &str = "cartwheel_rows_scanned_total";
 pub const BATCHES: &str = "cartwheel_batches_total";
 pub const UNSYNCED_BYTES: &str = "cartwheel_unsynced_bytes";
-const KEPT: [&str; 8] = [
+pub const HOLDERS_ASKED: &str = "cartwheel_holders_asked_total";
+pub const READS: &str = "cartwheel_reads_total";
+pub const WRITES: &str = "cartwheel_writes_total";
+const KEPT: [&str; 11] = [
+    HOLDERS_ASKED,
+    READS,
+    WRITES,
     ROWS_SCANNED,
     CPU_SECONDS,
     RESIDENT_BYTES,

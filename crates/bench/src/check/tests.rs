@@ -269,7 +269,7 @@ fn run(flags: &str, overlap: bool, store: &mut Store, operations: usize) -> Find
                     findings.missed_own_adds += usize::from(verdict.missed_own_add == Some(true));
                 }
                 Outcome::Wrong(_) => findings.wrong += 1,
-                Outcome::Saved | Outcome::Refused => {}
+                Outcome::Saved | Outcome::SavedAgain | Outcome::Refused => {}
             },
         }
     }

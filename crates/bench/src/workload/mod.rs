@@ -65,6 +65,8 @@ pub struct Operation {
     pub index: usize,
     /// Decides its data center. An edit goes where its read went, as both come from one device.
     visit: u32,
+    /// It goes to another data center than that.
+    strays: bool,
     expects: Expects,
 }
 
@@ -82,11 +84,14 @@ enum Expects {
         sent: Tick,
         own_add: Option<OwnAdd>,
     },
+    /// The first copy of the write tells the ledger that it is saved.
+    SavedAgain,
 }
 
 pub enum Outcome {
     Read(Verdict),
     Saved,
+    SavedAgain,
     Refused,
     Wrong(String),
 }
@@ -188,11 +193,8 @@ impl Shoppers {
     }
 
     /// The data center that a request goes to, and the one to try if that is out.
-    pub fn data_centers(
-        &self,
-        &Operation { index, visit, .. }: &Operation,
-        count: usize,
-    ) -> [usize; 2] {
+    pub fn data_centers(&self, operation: &Operation, count: usize) -> [usize; 2] {
+        let &Operation { index, visit, .. } = operation;
         let shopper = match self.load.workload {
             Workload::Holiday | Workload::Shop | Workload::NewKeys => {
                 self.ranks.get(index) as usize
@@ -203,7 +205,7 @@ impl Shoppers {
             shopper % count,
             (shopper + 1 + shopper / count % (count - 1).max(1)) % count,
         );
-        if visit.is_multiple_of(10) {
+        if visit.is_multiple_of(10) != operation.strays {
             [other, own]
         } else {
             [own, other]
@@ -343,6 +345,7 @@ impl Shoppers {
         };
         Operation {
             visit,
+            strays: self.draws(self.load.crossing),
             ..self.write(
                 index,
                 Some(context),
@@ -400,8 +403,27 @@ impl Shoppers {
             request,
             index,
             visit: self.rng.random(),
+            strays: false,
             expects,
         }
+    }
+
+    /// A share of 0 uses up no random number, and so leaves a seed its requests.
+    fn draws(&mut self, share: f64) -> bool {
+        share > 0.0 && self.rng.random_bool(share)
+    }
+
+    /// The copy that goes to another data center, if this write is one of those that are sent twice.
+    pub fn second_copy(&mut self, first: &Operation) -> Option<Operation> {
+        (!first.request.is_read() && self.draws(self.load.sent_twice)).then(|| {
+            self.resend(first, Duration::ZERO);
+            Operation {
+                request: first.request.clone(),
+                strays: !first.strays,
+                expects: Expects::SavedAgain,
+                ..*first
+            }
+        })
     }
 
     /// Call before sending an operation again, with how long ago it was first due.
@@ -452,6 +474,7 @@ impl Shoppers {
                 }
                 return Outcome::Saved;
             }
+            (Expects::SavedAgain, Kind::Saved) => return Outcome::SavedAgain,
             (expects, Kind::Refused) => {
                 self.editors_wanted +=
                     usize::from(matches!(expects, Expects::Cart { to_edit: true, .. }));
