@@ -10,11 +10,11 @@ use cartwheel_commands::Protocol;
 use cartwheel_protocol::Found;
 use cartwheel_ring::Key;
 
-/// Together these bound it to 4 MiB.
-const PLACES: usize = 512;
-const MOST_BYTES: usize = 8 << 10;
+/// How many replies are kept of up to so many bytes. Each kind takes at most 4 MiB. A cart whose owner is behind has long ones.
+const SHELVES: [(usize, usize); 2] = [(512, 8 << 10), (16, 256 << 10)];
 /// A smaller row is rendered about as quickly as its reply is kept.
 const LEAST_RUNS: usize = 8;
+const RUN_BYTES: usize = 32;
 
 /// All that a reply depends on, beside the key and what its read found.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,7 +33,7 @@ pub enum Form {
     },
 }
 
-pub struct Rendered(Box<[Mutex<Option<Entry>>]>);
+pub struct Rendered([Box<[Mutex<Option<Entry>>]>; SHELVES.len()]);
 
 struct Entry {
     row: Weak<Row>,
@@ -41,12 +41,13 @@ struct Entry {
     form: Form,
     degraded: bool,
     records: Bytes,
+    spent: Option<Arc<Row>>,
     bytes: Vec<u8>,
 }
 
 impl Default for Rendered {
     fn default() -> Self {
-        Self((0..PLACES).map(|_| Mutex::default()).collect())
+        Self(SHELVES.map(|(places, _)| (0..places).map(|_| Mutex::default()).collect()))
     }
 }
 
@@ -58,23 +59,32 @@ impl Rendered {
         reply: &mut Out,
         render: impl FnOnce(&mut Out),
     ) {
-        if found.spent.is_some() || found.decoded.run_count() < LEAST_RUNS {
+        if found.decoded.run_count() < LEAST_RUNS {
             return render(reply);
         }
-        let mut place = self.0[key.table_hash() as usize % PLACES].lock().unwrap();
+        let place_on = |shelf: usize| {
+            let places = &self.0[shelf];
+            (places[key.table_hash() as usize % places.len()].lock()).unwrap()
+        };
         let is_its = |it: &&Entry| {
             it.row.as_ptr() == Arc::as_ptr(&found.decoded)
                 && (it.form, it.degraded) == (form, found.degraded)
                 && it.records.iter().eq(&found.records)
+                && it.spent == found.spent
                 && it.key == *key
         };
-        if let Some(entry) = place.as_ref().filter(is_its) {
-            return reply.as_mut().extend_from_slice(&entry.bytes);
+        for shelf in 0..SHELVES.len() {
+            if let Some(entry) = place_on(shelf).as_ref().filter(is_its) {
+                return reply.as_mut().extend_from_slice(&entry.bytes);
+            }
         }
         let start = reply.as_mut().len();
         render(reply);
         let made = &reply.as_mut()[start..];
-        if made.len() + found.records.len() <= MOST_BYTES {
+        let spent_runs = found.spent.as_ref().map_or(0, |it| it.run_count());
+        let size = made.len() + found.records.len() + spent_runs * RUN_BYTES;
+        if let Some(shelf) = SHELVES.iter().position(|(_, most)| size <= *most) {
+            let mut place = place_on(shelf);
             let mut bytes = place.take().map(|it| it.bytes).unwrap_or_default();
             bytes.clear();
             bytes.reserve_exact(made.len().next_power_of_two());
@@ -86,6 +96,7 @@ impl Rendered {
                 form,
                 degraded: found.degraded,
                 records: found.records.clone(),
+                spent: found.spent.clone(),
                 bytes,
             });
         }
@@ -126,11 +137,13 @@ mod tests {
         let row = Row::merge_all(&mut Vec::from_iter((0..LEAST_RUNS as u64).map(line)));
         let (cache, mut found) = (Rendered::default(), degraded_read());
         found.decoded = row.into();
-        let changes: [fn(&mut Found); 4] = [
+        let changes: [fn(&mut Found); 6] = [
             |_| {},
             |it| Arc::make_mut(&mut it.decoded).merge_in(&line(99)),
             |it| it.degraded = !it.degraded,
             |it| it.records = "receipt".into(),
+            |it| it.spent = Some(line(1).into()),
+            |it| it.spent = Some(line(2).into()),
         ];
         for change in changes {
             change(&mut found);
@@ -144,7 +157,32 @@ mod tests {
                 Form::Contents { signer, next_end }
             ));
         }
-        let mut names = (0..2 * PLACES).map(|it| it.to_string());
+        let mut names = (0..2 * SHELVES[0].0).map(|it| it.to_string());
         assert!(names.all(|it| renders(&cache, &it, &found, HASH)));
+    }
+
+    #[test]
+    fn a_long_reply_is_rendered_once_too() {
+        let row = Row::merge_all(&mut Vec::from_iter((0..LEAST_RUNS as u64).map(line)));
+        let (cache, mut found) = (Rendered::default(), degraded_read());
+        found.decoded = row.into();
+        let key = Key::new(Space::Cart, b"hot").unwrap();
+        let renderings = |length: usize| {
+            let (found, mut count) = (found.clone(), 0);
+            let form = Form::Contents {
+                signer: length as u64,
+                next_end: None,
+            };
+            for _ in 0..3 {
+                let mut reply = Vec::new();
+                cache.write((&key, &found, form), &mut reply, |reply| {
+                    count += 1;
+                    reply.resize(length, 7);
+                });
+                assert_eq!(reply, vec![7; length]);
+            }
+            count
+        };
+        assert_eq!([100, 9000, 200_000, 300_000].map(renderings), [1, 1, 1, 3]);
     }
 }

@@ -18,7 +18,7 @@ use super::{DEADLINE, Deadline, Given};
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Belief {
     has_a_deadline: bool,
-    /// A line that the write leaves, of the cart that it joins if it makes any.
+    /// A line that the write leaves, of the cart that it joins if it makes any. In a long row it is the latest.
     beside: Option<Dot>,
 }
 
@@ -34,10 +34,15 @@ impl Belief {
 
     pub fn of(copy: &Row, delta: &Row) -> Self {
         let (copy, delta) = (&*copy.hiding_moves(), &*delta.hiding_moves());
-        let born = lines(delta).next().map(|(_, it)| it.born);
-        let beside = lines(copy).find(|(dots, it)| {
-            born.is_none_or(|born| born == it.born.or(Some(it.made))) && !delta.has_seen(*dots)
+        let own = lines(delta).next().map(|(_, it)| it);
+        let mut left = lines(copy).filter(|(dots, it)| {
+            own.is_none_or(|own| own.born == it.born.or(Some(it.made))) && !delta.has_seen(*dots)
         });
+        // A busy cart's oldest lines are being removed elsewhere all the time. Any that came before the write would satisfy its review.
+        let beside = match copy.run_count() > Row::FEW_RUNS {
+            true => left.max_by_key(|(_, it)| (own.is_none_or(|own| it.made < own.made), it.made)),
+            false => left.next(),
+        };
         Self {
             has_a_deadline: copy.has_line(DEADLINE),
             beside: beside.map(|(dots, _)| dots.first()),

@@ -10,8 +10,8 @@ use cartwheel_causal::{
 use super::records::{DEADLINE, FIELDS, Lapse, Record};
 use super::timeline::Timeline;
 use super::{
-    Clocks, Deadline, Moment, Renewal, Review, complete, conversion, delta, ends_first, falls_due,
-    outline, prepare, stamp_at_home, stamped,
+    Belief, Clocks, Deadline, Moment, Renewal, Review, complete, conversion, delta, doubts,
+    ends_first, falls_due, outline, prepare, stamp_at_home, stamped,
 };
 
 /// The write that a client makes at `now`, after reading `copy`. Its dots are in a lane of their own.
@@ -829,4 +829,18 @@ mod known_issues {
         let shown = get(&far, 11);
         assert_eq!(shown.as_deref(), Some("admin"), "the write has expired");
     }
+}
+
+/// A doubt costs each replica an outline of its row, and each write a review of that.
+#[test]
+fn a_replica_doubts_a_write_to_a_busy_cart_only_once_its_latest_line_has_gone() {
+    let with_line = |cart: Row, now: u64| add_line(&cart, now, &now.to_string());
+    let [early, cart] = [20, 50].map(|last| (1..=last).fold(Row::default(), with_line));
+    let added = add_line(&cart, 60, "pen");
+    let delta = added.without(&cart).stamped_as_in(&added);
+    let is_doubted = |removed: &Row| {
+        let (copy, home) = (cart.merge(&removed.seen()), Belief::of(&cart, &delta));
+        doubts(&copy, &delta, home, || Timestamp(60))
+    };
+    assert_eq!([&early, &cart].map(is_doubted), [false, true]);
 }

@@ -39,6 +39,15 @@ pub(crate) fn why_no_sum<'a>(
     adds.filter(|it| !is_expiry_field(it.0)).find_map(refusal)
 }
 
+/// Whether [`why_no_sum`] surely has nothing against any of many adds to a hash. That would walk the row for each.
+pub(crate) fn have_sums<'a>(cart: &Row, adds: impl Iterator<Item = (&'a Field, u32)>) -> bool {
+    let mut fields = SmallVec::<[&[u8]; 4]>::from_iter(adds.map(|it| &it.0[..]));
+    fields.sort_unstable();
+    fields.dedup();
+    let has_room = |bound| bound + u128::from(u32::MAX) <= i64::MAX as u128;
+    cart.bound_of_sums(&fields).is_some_and(has_room)
+}
+
 /// The fields in which a write with these needs makes anything but a value, each with the units that it adds.
 pub(crate) fn added_to(needs: &[Need]) -> impl Iterator<Item = (&Field, u32)> {
     let units = |it: &Need| it.dots * u32::from(it.purpose == Purpose::Contents);

@@ -23,6 +23,8 @@ const BLOCKING_THREADS: usize = 16;
 
 /// A node with fewer requests a second has CPU to spare, and would gather too little to be worth the wait.
 const BUSY_FROM: f64 = 1000.0;
+/// The same for the pieces of work that peers bring. The owner of a cart that is used through every node may have few clients.
+const BUSY_FOR_PEERS_FROM: f64 = 2000.0;
 /// A busier node's turns grow longer by themselves.
 const LONGEST_TURN: Duration = Duration::from_millis(1);
 /// A write waits for one sync, and for the rest of the one before.
@@ -51,6 +53,7 @@ pub struct Rhythm {
     between_syncs: Duration,
     window_began: Time,
     requests: u32,
+    pieces: usize,
     is_busy: bool,
     is_disk_behind_until: Time,
     /// When the last rest for the disk was reckoned to end.
@@ -90,6 +93,10 @@ impl Rhythm {
         self.requests += 1;
     }
 
+    pub(crate) fn worked(&mut self, pieces: usize) {
+        self.pieces += pieces;
+    }
+
     /// `round_trip` is the longest, when nothing is queued. Queues gather work by themselves.
     pub(crate) fn review(&mut self, now: Time, round_trip: impl FnOnce() -> Duration) {
         let window = now - self.window_began;
@@ -103,14 +110,15 @@ impl Rhythm {
         self.is_busy = rate >= BUSY_FROM;
         self.idle_share =
             Duration::from_micros(self.idle_micros.swap(0, Relaxed)).div_duration_f64(window);
-        let spare = match self.is_busy && round_trip >= SHORTEST_ROUND_TRIP {
+        let works_for_peers = self.pieces as f64 / window.as_secs_f64() >= BUSY_FOR_PEERS_FROM;
+        let spare = match (self.is_busy || works_for_peers) && round_trip >= SHORTEST_ROUND_TRIP {
             true => round_trip,
             false => Duration::ZERO,
         };
         let turn = LONGEST_TURN.min(spare / TURNS_IN_A_ROUND_TRIP);
         self.turn_micros.store(turn.as_micros() as u64, Relaxed);
         self.between_syncs = LONGEST_BETWEEN_SYNCS.min(spare / SYNCS_IN_A_ROUND_TRIP);
-        (self.window_began, self.requests) = (now, 0);
+        (self.window_began, self.requests, self.pieces) = (now, 0, 0);
     }
 
     pub(crate) fn note_disk(&mut self, now: Time, is_behind: bool) {
@@ -179,6 +187,17 @@ mod tests {
             rested.as_millis().div_ceil(10) * 10
         };
         assert_eq!([false, true].map(&mut millis_rested), [0, 250]);
+    }
+
+    #[test]
+    fn a_node_that_is_busy_only_for_its_peers_lets_their_work_gather() {
+        let between_syncs = |pieces| {
+            let mut rhythm = Rhythm::default();
+            rhythm.worked(pieces);
+            rhythm.review(Time::default() + WINDOW, || Duration::from_millis(28));
+            rhythm.between_syncs().as_millis()
+        };
+        assert_eq!([50, 400].map(between_syncs), [0, 8]);
     }
 
     #[test]

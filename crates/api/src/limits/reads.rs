@@ -26,6 +26,8 @@ const MOST_BYTES_TOGETHER: usize = 32 << 20;
 /// Their memory is reserved already, and each further batch costs a round trip between data centers.
 const READS_AT_ONCE: usize = 256;
 const HINTS: usize = 4096;
+const LARGEST_LASTING_HINT: usize = 48 << 10;
+const READS_TO_FADE: usize = 4096;
 
 /// A row is held encoded and decoded, and then as a reply.
 pub const fn memory_to_read(row_bytes: usize) -> usize {
@@ -61,8 +63,12 @@ impl SizeHints {
         (hint ^ key.table_hash() <= Self::SIZE && size > SMALL_ROW_BYTES).then_some(size)
     }
 
+    /// A busy row shrinks and grows by turns, so a hint that costs little falls slowly.
     pub fn set(&self, key: &Key, bytes: usize) {
-        if bytes > SMALL_ROW_BYTES || self.get(key).is_some() {
+        let hint = self.get(key);
+        let lasting = hint.filter(|it| *it <= LARGEST_LASTING_HINT);
+        let bytes = bytes.max(lasting.map_or(0, |it| it - it / READS_TO_FADE));
+        if bytes > SMALL_ROW_BYTES || hint.is_some() {
             self.slot(key).store(
                 (key.table_hash() & !Self::SIZE) | Self::SIZE.min(bytes as u64),
                 Relaxed,
@@ -220,5 +226,22 @@ pub async fn read_together(
         if found.len() == reads.len() {
             return Ok(Some((found, permit)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_row_that_wavers_around_the_allowance_keeps_its_hint() {
+        let (hints, key) = (SizeHints::default(), Key::new(Space::Cart, b"hot").unwrap());
+        let after = |(reads, bytes)| {
+            (0..reads).for_each(|_| hints.set(&key, bytes));
+            hints.get(&key).unwrap_or(0)
+        };
+        let reads = [(1, 7000), (1, 9000), (100, 4000), (1000, 4000)];
+        assert_eq!(reads.map(after), [0, 9000, 8800, 0]);
+        assert_eq!([(1, 1 << 20), (1, 4000)].map(after), [1 << 20, 0]);
     }
 }

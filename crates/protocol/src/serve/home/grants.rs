@@ -13,7 +13,7 @@ use super::stamping::Stamper;
 use crate::Map;
 use crate::idempotency::Receipt;
 use crate::idempotency::lifetime::{Earlier, mark_of, stored_deadlines};
-use crate::report::{added_to, why_no_sum};
+use crate::report::{added_to, have_sums, why_no_sum};
 use crate::serve::{Fullness, Grant, Number, Offer, Stamped, Turn, Wanted};
 use crate::store::{StoreUnavailable, read_all};
 
@@ -101,9 +101,16 @@ pub(super) fn grant(
         in_this_group: 0,
     };
     let stamper = Stamper::new(turn, key, &row, group.iter().map(|it| it.number));
+    let writes = group.iter().flat_map(|it| &it.number.writes);
+    let are_numbers = writes.clone().nth(1).is_some()
+        && !may_be_no_hash(&row)
+        && have_sums(&row, writes.flat_map(|it| added_to(&it.needs)));
     let sifted = SmallVec::<[_; 1]>::from_iter(group.iter().map(|it| {
         let mut sources = sources(&it.number.writes, &it.known.records, &row);
         let stamps = stamps(&stamper, &it.number.writes, &mut sources);
+        if key.space() == Space::Cart && !are_numbers {
+            hold_back_adds_to_text(&row, &it.number.writes, &mut sources);
+        }
         let growth = match key.space() {
             Space::Cart => hold_back(turn, &row, &promised, &it.number.writes, &mut sources),
             _ => 0,
@@ -227,7 +234,6 @@ fn hold_back(
     writes: &[Wanted],
     sources: &mut [Source],
 ) -> usize {
-    hold_back_adds_to_text(cart, writes, sources);
     hold_back_surplus(cart, writes, sources, turn.settings.most_surplus_values());
     hold_back_growth(
         cart,
