@@ -1,8 +1,12 @@
 //! The listeners, and a connection's life from its accept to its close.
 
+use std::future::poll_fn;
+use std::mem::take;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -20,7 +24,7 @@ use utoipa_axum::router::OpenApiRouter;
 
 use crate::auth::Credentials;
 use crate::limits::{
-    Capacity, Credential, Limits, Metered, Meters, Protocol, Rejection, Slot, WaitingOn,
+    Capacity, Credential, Limits, Metered, Meters, Owner, Protocol, Rejection, Slot, WaitingOn,
 };
 use crate::store::Store;
 use crate::tls_stream::TlsStream;
@@ -61,8 +65,17 @@ impl Stop {
         *self.0.borrow()
     }
 
+    /// For a connection's task, whose waker never changes. That is left once, and further polls take no lock.
     pub async fn comes(&self) {
-        _ = self.0.clone().wait_for(|has_come| *has_come).await;
+        let (mut receiver, mut is_first) = (self.0.clone(), true);
+        let mut coming = pin!(receiver.wait_for(|has_come| *has_come));
+        poll_fn(
+            |cx| match take(&mut is_first) || self.0.has_changed().unwrap_or(true) {
+                true => coming.as_mut().poll(cx).map(drop),
+                false => Poll::Pending,
+            },
+        )
+        .await
     }
 }
 
@@ -213,7 +226,7 @@ impl Listeners {
         let newcomers = shared.newcomers();
         let start = |listener: Listener, service| {
             let shared = shared.clone();
-            scheduler.spawn(move || newcomers, async move {
+            scheduler.spawn(Owner::Credential(newcomers), async move {
                 listener.serve(service, &shared).await
             })
         };
@@ -366,7 +379,7 @@ impl Service {
         stop: &watch::Sender<bool>,
         end: impl Future,
     ) {
-        let (protocol, mut end) = (self.protocol(), std::pin::pin!(end));
+        let (protocol, mut end) = (self.protocol(), pin!(end));
         let full = match protocol {
             Protocol::Http => http::too_many_connections_response(),
             Protocol::Redis => format!("-ERR {}\r\n", redis::TOO_MANY_CONNECTIONS),
@@ -431,18 +444,22 @@ async fn serve_connection(
         return;
     }
     let socket = Metered::new(socket, client.clone());
-    let mut stream: Box<dyn Stream> = match shared.credentials.tls().zip(shared.tls_thread.as_ref())
-    {
-        None => Box::new(socket),
+    // Not boxed, so that the scheduler fetches it with the rest of the task.
+    let (mut plain, mut encrypted);
+    let stream: &mut dyn Stream = match shared.credentials.tls().zip(shared.tls_thread.as_ref()) {
+        None => {
+            plain = socket;
+            &mut plain
+        }
         Some((tls, thread)) => match Box::pin(thread.shake_hands(tls, socket)).await {
             Ok(mut stream) => {
                 stream
                     .get_mut()
                     .1
                     .set_buffer_limit(Some(MAX_TLS_BUFFER_BYTES));
-                let stream = TlsStream::new(stream);
-                client.presence.attach_tls(stream.watch());
-                Box::new(stream)
+                encrypted = TlsStream::new(stream);
+                client.presence.attach_tls(encrypted.watch());
+                &mut encrypted
             }
             Err(_) => return shared.limits.count(Rejection::TlsHandshake),
         },
@@ -481,7 +498,7 @@ fn tune(socket: &TcpStream) -> std::io::Result<()> {
     socket.set_tcp_keepalive(&KEEPALIVE)
 }
 
-async fn close(mut stream: Box<dyn Stream>) -> std::io::Result<()> {
+async fn close(stream: &mut dyn Stream) -> std::io::Result<()> {
     stream.shutdown().await?;
     let mut unread = vec![0; 8 << 10];
     while stream.read(&mut unread).await? > 0 {}

@@ -3,6 +3,7 @@
 use cartwheel_protocol::{Found, Level, Refusal, Reply, Request, Saved, Write};
 use cartwheel_ring::Key;
 use cartwheel_runtime::{Handle, Stopped};
+use futures_util::FutureExt;
 
 use crate::check::{Checker, Wrong};
 use crate::limits::Client;
@@ -99,13 +100,14 @@ impl Store {
         }
     }
 
-    pub async fn write(&self, client: &Client, write: Write) -> Result<Saved, Failure> {
-        saved(
-            client
-                .call(&self.handle, Request::Write(write.into()))
-                .await,
-        )
-        .map(|it| *it)
+    /// The write is boxed at once, so that the task which waits for it stays small.
+    pub fn write(
+        &self,
+        client: &Client,
+        write: impl Into<Box<Write>>,
+    ) -> impl Future<Output = Result<Saved, Failure>> {
+        let call = client.call(&self.handle, Request::Write(write.into()));
+        call.map(|outcome| saved(outcome).map(|it| *it))
     }
 
     /// Whether this node's reads are, as a rule, not degraded.

@@ -7,7 +7,12 @@ const MOST_LINES: usize = 24;
 /// Fetches a value, or the start and the end of a long one.
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    let (start, bytes) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
+    prefetch_at(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// The same for memory that the caller may not read. A wrong address does no harm.
+#[inline(always)]
+pub fn prefetch_at(start: *const u8, bytes: usize) {
     if bytes > 0 {
         let offsets = (0..bytes.min(MOST_LINES * LINE_BYTES)).step_by(LINE_BYTES);
         offsets.for_each(|offset| fetch_line(start.wrapping_add(offset)));

@@ -4,12 +4,12 @@
 //! number. The node takes and answers many at once, under one lock.
 
 use std::collections::VecDeque;
-use std::hint::black_box;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use cartwheel_causal::{prefetch, prefetch_at};
 use cartwheel_protocol::{Reply, Request, Ticket, Time};
 use slab::Slab;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -24,6 +24,8 @@ const PATIENCE: Duration = Duration::from_millis(100);
 const KEPT_PLACES: usize = 8192;
 /// A ticket's higher bits tell it from the earlier ones of its place.
 const PLACE_BITS: u32 = 32;
+/// What waking a task touches of it.
+const TASK_HEAD_BYTES: usize = 80;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("this node is shutting down; try another")]
@@ -77,6 +79,7 @@ impl Door {
             door: door.clone(),
             under_way: 0,
             outcomes: Vec::new(),
+            wakers: Vec::new(),
         };
         (door, keeper)
     }
@@ -182,6 +185,7 @@ pub(crate) struct Doorkeeper {
     door: Arc<Door>,
     under_way: usize,
     outcomes: Vec<(Ticket, Option<Reply>)>,
+    wakers: Vec<Waker>,
 }
 
 impl Doorkeeper {
@@ -240,8 +244,19 @@ impl Doorkeeper {
         if self.outcomes.is_empty() {
             return;
         }
-        fetch_rows(&self.outcomes);
-        let (now, mut wakers, mut lobby) = (clock::now(), Vec::new(), self.door.lobby());
+        let (now, mut lobby) = (clock::now(), self.door.lobby());
+        for (ticket, reply) in &self.outcomes {
+            lobby
+                .places
+                .get(place_of(*ticket))
+                .into_iter()
+                .for_each(prefetch);
+            match reply {
+                Some(Reply::Found(found)) => prefetch(&*found.decoded),
+                Some(Reply::Saved(saved)) => saved.token.warm(),
+                _ => {}
+            }
+        }
         for (ticket, reply) in &mut self.outcomes {
             let place = lobby.places.get_mut(place_of(*ticket));
             let Some(place) =
@@ -253,7 +268,14 @@ impl Doorkeeper {
             reply.iter().for_each(|it| note(now, it, now - place.since));
             match &mut place.stage {
                 Stage::Awaited(waker) => {
-                    wakers.extend(waker.take());
+                    waker
+                        .iter()
+                        .for_each(|it| prefetch_at(it.data().cast(), TASK_HEAD_BYTES));
+                    self.wakers.extend(waker.take());
+                    // Most rows have lain unused for long, and rendering one would wait for each of its parts in turn.
+                    if let Some(Reply::Found(found)) = reply {
+                        found.decoded.warm();
+                    }
                     place.stage = Stage::Over(reply.take());
                 }
                 _ => _ = lobby.places.remove(place_of(*ticket)),
@@ -261,22 +283,7 @@ impl Doorkeeper {
         }
         drop(lobby);
         self.outcomes.clear();
-        wakers.into_iter().for_each(Waker::wake);
-    }
-}
-
-/// Brings the rows of a turn's reads into the processor's cache. Most have lain unused for long, and rendering one would wait for each
-/// of its parts in turn. These loads do not depend on each other, so they overlap.
-fn fetch_rows(outcomes: &[(Ticket, Option<Reply>)]) {
-    for some in outcomes.chunks(32) {
-        let rows = some.iter().filter_map(|it| match &it.1 {
-            Some(Reply::Found(found)) => Some(&*found.decoded),
-            _ => None,
-        });
-        rows.clone().for_each(|it| _ = black_box(it.run_count()));
-        rows.clone()
-            .for_each(|it| _ = black_box((it.spans().next(), it.last_field())));
-        rows.for_each(|it| _ = black_box(it.last_field().and_then(<[u8]>::first).copied()));
+        self.wakers.drain(..).for_each(Waker::wake);
     }
 }
 

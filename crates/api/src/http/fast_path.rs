@@ -1,17 +1,21 @@
 //! Serving a connection without hyper or the router, for as long as its requests are plain.
 //!
 //! Every request waits for another data center, and meanwhile its state falls out of the processor's
-//! caches. Here that state is one small buffer. The first request that is anything else, wrong and slow
+//! caches. Here that state is small, and has no buffer: one that is taken only while it is used is the one that the last
+//! connection has just given back, and is still cached. The first request that is anything else, wrong and slow
 //! ones included, takes the connection to hyper for good. So every rule of HTTP is still hyper's.
 
 use std::cell::RefCell;
+use std::future::poll_fn;
 use std::io::{self, Write};
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, SystemTime};
 
 use axum::http::StatusCode;
-use cartwheel_protocol::Request;
+use cartwheel_protocol::{Read, Reply, Request};
+use cartwheel_runtime::Stopped;
 use cartwheel_runtime::meter::Kind;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
@@ -20,12 +24,17 @@ use super::carts::Cart;
 use super::deadline::write_and_renew;
 use super::plain::{NotPlain, Plain};
 use super::{Problem, READY_PATH, Ready, Receipt, Reservation, problem};
-use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, WaitingOn, read_within_budget};
+use crate::limits::{
+    ALLOWANCE_BYTES, Client, MemoryPermit, SMALL_ROW_BYTES, WaitingOn, read_within_budget,
+};
 use crate::listener::{Shared, Stop, Stream};
-use crate::{store, timing};
+use crate::store::{self, Store};
+use crate::timing;
 
-const BUFFER_BYTES: usize = 1 << 10;
-const KEPT_BUFFER_BYTES: usize = 2 << 10;
+/// Room for a request or a response with a busy cart's context.
+const BUFFER_BYTES: usize = 8 << 10;
+/// What is left free in front of a body, for the longest head.
+const HEAD_BYTES: usize = 256;
 /// Many clients send a request's head and body apart. One that takes longer than this is slow.
 const PATIENCE: Duration = Duration::from_millis(200);
 
@@ -39,14 +48,17 @@ pub async fn serve_connection(
     client: &Arc<Client>,
     stop: &Stop,
 ) -> io::Result<Option<Vec<u8>>> {
-    let (mut input, mut output) = (Vec::with_capacity(BUFFER_BYTES), Vec::new());
+    let mut input = Vec::new();
     let mut stopping = pin!(stop.comes());
     loop {
         if input.is_empty() {
             tokio::select! {
                 biased;
-                read = stream.read_buf(&mut input) => if read? == 0 { return Ok(None) },
-                () = &mut stopping => return Ok(None),
+                read = poll_fn(|cx| poll_input(cx, stream)) => input = read?,
+                () = &mut stopping => {}
+            }
+            if input.is_empty() {
+                return Ok(None);
             }
         }
         let (request, length) = match check(shared, client, &input) {
@@ -54,7 +66,7 @@ pub async fn serve_connection(
             Err(NotPlain::Yet) => {
                 client.timer.set(WaitingOn::Client);
                 client.count_buffers(input.capacity());
-                match timeout(PATIENCE, stream.read_buf(&mut input))
+                match Box::pin(timeout(PATIENCE, stream.read_buf(&mut input)))
                     .await
                     .unwrap_or(Ok(0))?
                 {
@@ -65,13 +77,16 @@ pub async fn serve_connection(
             Err(NotPlain::Ever) => return Ok(Some(input)),
         };
         input.drain(..length);
+        if input.is_empty() {
+            input = Vec::new();
+        }
 
         client.timer.set(WaitingOn::Node);
         let command = request.as_ref().map(|(it, _)| match it {
             Request::Write(_) => client.begin(timing::WRITE_CART, Some(Kind::Write), it.key()),
             _ => client.begin(timing::READ_CART, Some(Kind::Read), it.key()),
         });
-        let (status, mut permit) = answer(shared, client, request, &mut output).await;
+        let (status, mut output, mut permit) = answer(shared, client, request).await;
         if let Some(command) = command {
             client.end(
                 &shared.store.handle,
@@ -81,7 +96,7 @@ pub async fn serve_connection(
         }
         // A health checker is told to reconnect, so that its deadline never cuts a check short.
         let is_last = shared.checks.is_stopping() || client.is_stranger_near_deadline();
-        put_head(status, is_last, &mut output);
+        let start = put_head(status, is_last, &mut output);
         if permit.is_some() || output.len() > ALLOWANCE_BYTES {
             permit
                 .get_or_insert_with(|| MemoryPermit::empty(client))
@@ -89,19 +104,21 @@ pub async fn serve_connection(
         }
         client.timer.set(WaitingOn::Client);
         client.count_buffers(input.capacity() + output.len().min(ALLOWANCE_BYTES));
-        stream.write_all(&output).await?;
+        stream.write_all(&output[start..]).await?;
         stream.flush().await?;
         if is_last {
             return Ok(None);
         }
         client.timer.set(WaitingOn::Nobody);
-        output.clear();
-        output.shrink_to(KEPT_BUFFER_BYTES);
-        if input.is_empty() {
-            input.shrink_to(KEPT_BUFFER_BYTES);
-        }
-        client.count_buffers(input.capacity() + output.capacity());
+        client.count_buffers(input.capacity());
     }
+}
+
+/// Gives what has come, which is nothing if the client has closed.
+fn poll_input(cx: &mut Context, stream: &mut dyn Stream) -> Poll<io::Result<Vec<u8>>> {
+    let mut input = Vec::with_capacity(BUFFER_BYTES);
+    ready!(pin!(AsyncReadExt::read_buf(stream, &mut input)).poll(cx))?;
+    Poll::Ready(Ok(input))
 }
 
 /// Gives the request, unless it is the health check, and its length.
@@ -131,61 +148,77 @@ fn check(
     ))
 }
 
-/// Writes the body. A large one comes with the permit that was reserved for it.
+/// Gives the body, behind room for its head. A large one comes with the permit that was reserved for it.
 async fn answer(
     shared: &Shared,
     client: &Arc<Client>,
     request: Option<Checked>,
-    output: &mut Vec<u8>,
-) -> (StatusCode, Option<MemoryPermit>) {
-    let Some((request, lifetime)) = request else {
-        let ready = Ready::of(shared);
-        match &ready {
-            Ok(ready) => put_json(ready, output),
-            Err(problem) => put_json(problem, output),
-        }
-        return (
-            ready.map_or_else(|problem| problem.status(), |_| StatusCode::OK),
-            None,
-        );
-    };
+) -> (StatusCode, Vec<u8>, Option<MemoryPermit>) {
     let store = &shared.store;
     let mut permit = None;
-    let written = match request {
-        Request::Read(read) => {
+    let body = match request {
+        None => Ready::of(shared).map(|it| json(&it)),
+        Some((Request::Read(read), _)) => {
             let key = read.key.clone();
             let outcome;
-            (outcome, permit) = read_within_budget(&store.handle, client, *read, None).await;
+            (outcome, permit) = read_cart(store, client, read).await;
             store::boxed_found(outcome)
-                .map(|found| Cart::write(store, &key, &found, output))
+                .map(|found| body(|output| Cart::write(store, &key, &found, output)))
                 .map_err(Problem::from)
         }
-        Request::Write(write) => {
-            let receipt = match lifetime {
-                None => Receipt::of(store, client, *write).await.map(|it| it.0),
-                Some(lifetime) => {
-                    let reservation = Reservation::new(client);
-                    Box::pin(write_and_renew(store, &reservation, *write, lifetime)).await
-                }
-            };
-            receipt.map(|it| put_json(&it, output))
+        Some((Request::Write(write), None)) => {
+            (Receipt::of(store, client, write).await).map(|(it, _)| json(&it))
         }
-        _ => unreachable!("a plain request reads or writes one cart"),
+        Some((Request::Write(write), Some(lifetime))) => {
+            let reservation = Reservation::new(client);
+            let renewing = Box::pin(write_and_renew(store, &reservation, *write, lifetime));
+            renewing.await.map(|it| json(&it))
+        }
+        Some(_) => unreachable!("a plain request reads or writes one cart"),
     };
-    let Err(problem) = written else {
-        return (StatusCode::OK, permit);
-    };
-    put_json(&problem, output);
-    (problem.status(), None)
+    match body {
+        Ok(body) => (StatusCode::OK, body, permit),
+        Err(problem) => (problem.status(), json(&problem), None),
+    }
 }
 
-fn put_json(answer: &impl serde::Serialize, output: &mut Vec<u8>) {
-    serde_json::to_writer(output, answer).expect("an answer is plain data");
+/// The state for reserving memory is boxed, since few carts need it.
+async fn read_cart(
+    store: &Store,
+    client: &Arc<Client>,
+    mut read: Box<Read>,
+) -> (Result<Reply, Stopped>, Option<MemoryPermit>) {
+    let mut known_bytes = None;
+    if client.limits.size_hints.expects_small(&read.key) {
+        read.max_bytes = SMALL_ROW_BYTES;
+        (read, known_bytes) = match client.call(&store.handle, Request::Read(read)).await {
+            Ok(Reply::TooLarge { read, bytes }) => (read, Some(bytes)),
+            outcome => return (outcome, None),
+        };
+    }
+    Box::pin(read_within_budget(
+        &store.handle,
+        client,
+        *read,
+        known_bytes,
+    ))
+    .await
 }
 
-/// Puts it in front of the body.
-fn put_head(status: StatusCode, is_last: bool, output: &mut Vec<u8>) {
-    let (body_bytes, mut digits) = (output.len(), itoa::Buffer::new());
+fn body(put: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+    let mut output = Vec::with_capacity(BUFFER_BYTES);
+    output.resize(HEAD_BYTES, 0);
+    put(&mut output);
+    output
+}
+
+fn json(answer: &impl serde::Serialize) -> Vec<u8> {
+    body(|output| serde_json::to_writer(output, answer).expect("an answer is plain data"))
+}
+
+/// Puts it in front of the body, and says where it starts.
+fn put_head(status: StatusCode, is_last: bool, output: &mut [u8]) -> usize {
+    let (end, mut digits) = (output.len(), itoa::Buffer::new());
     let parts = [
         "HTTP/1.1 ",
         status.as_str(),
@@ -204,17 +237,20 @@ fn put_head(status: StatusCode, is_last: bool, output: &mut Vec<u8>) {
         },
         if is_last { "\r\nconnection: close" } else { "" },
         "\r\ncontent-length: ",
-        digits.format(body_bytes),
+        digits.format(end - HEAD_BYTES),
         "\r\ncache-control: no-store",
     ];
-    parts
-        .iter()
-        .for_each(|part| output.extend_from_slice(part.as_bytes()));
-    put_date_and_end(output);
-    output.rotate_left(body_bytes);
+    let mut start = HEAD_BYTES;
+    let mut put = |part: &[u8]| {
+        start -= part.len();
+        output[start..][..part.len()].copy_from_slice(part);
+    };
+    put_date_and_end(&mut put);
+    parts.iter().rev().for_each(|part| put(part.as_bytes()));
+    start
 }
 
-fn put_date_and_end(output: &mut Vec<u8>) {
+fn put_date_and_end(put: impl FnOnce(&[u8])) {
     thread_local!(static LATEST: RefCell<(u64, Vec<u8>)> = RefCell::default());
     let now = SystemTime::now();
     let second = now
@@ -226,6 +262,6 @@ fn put_date_and_end(output: &mut Vec<u8>) {
             line.clear();
             _ = write!(line, "\r\ndate: {}\r\n\r\n", httpdate::fmt_http_date(now));
         }
-        output.extend_from_slice(line);
+        put(line);
     });
 }

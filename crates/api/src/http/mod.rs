@@ -241,7 +241,12 @@ struct Receipt {
 
 impl Receipt {
     /// Makes the write.
-    async fn of(store: &Store, client: &Client, write: Write) -> Result<(Self, Saved), Problem> {
+    async fn of(
+        store: &Store,
+        client: &Client,
+        write: impl Into<Box<Write>>,
+    ) -> Result<(Self, Saved), Problem> {
+        let write = write.into();
         let (key, problem) = (write.key.clone(), problem_of(&write));
         let saved = store.write(client, write).await.map_err(problem)?;
         Ok((Self::for_saved(store, &key, &saved), saved))

@@ -16,6 +16,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use async_task::Task;
 
 use super::idle::{Look, looks_in};
+use super::scheduler::{Owner, Tag};
 use super::{Client, Credential, Limits, Pool, Rejection, Slot, WaitingOn};
 use crate::auth::{Credentials, Proof};
 
@@ -108,7 +109,7 @@ struct Entry {
     source: IpAddr,
     proof: Option<Proof>,
     /// Dropping it closes the connection, as soon as the scheduler gets to it.
-    task: Option<Task<()>>,
+    task: Option<Task<(), Tag>>,
 }
 
 impl Entry {
@@ -238,9 +239,7 @@ impl Limits {
         connection: impl Future<Output = ()> + Send + 'static,
     ) {
         let id = client.id;
-        let task = self
-            .scheduler
-            .spawn(move || client.credential(), connection);
+        let task = self.scheduler.spawn(Owner::Client(client), connection);
         if let Some(entry) = self.table().entries.get_mut(&id) {
             entry.task = Some(task);
         }

@@ -46,7 +46,7 @@ pub use self::reads::{
     ReplyMemory, SMALL_ROW_BYTES, memory_to_read, read_together, read_within_budget,
     reserve_together, with_room_to_grow,
 };
-pub use self::scheduler::Scheduler;
+pub use self::scheduler::{Owner, Scheduler};
 use crate::auth::Credentials;
 
 /// The bounds that all of a node's client connections share.

@@ -4,6 +4,8 @@
 //! busy connections. They run here, inside a single task. Each credential has a queue of connections that are ready,
 //! and the next *turn* (one poll) goes to the credential that has used least of the thread. That is start-time fair
 //! queueing (Goyal, Vin and Cheng, 1996). Turns are charged by the clock, so no kind of work can be left uncounted.
+//!
+//! A connection that has waited for another data center has left the processor's caches. So while one runs, the next is fetched.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -13,11 +15,12 @@ use std::sync::{Arc, Mutex};
 use std::task::{Poll, Waker};
 
 use async_task::{Runnable, Task};
+use cartwheel_causal::{prefetch, prefetch_at};
 use cartwheel_runtime::clock;
 use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
 
-use super::Credential;
+use super::{Client, Credential};
 
 /// Times are plain numbers here, since arithmetic on `Duration` showed in the cost of a request.
 type Micros = u64;
@@ -29,30 +32,100 @@ const SLICE: Micros = 2000;
 const TURN: Micros = 500;
 /// A turn that seems longer than this was interrupted by a pause, which is not its credential's doing.
 const LONGEST_CHARGE: Micros = 100_000;
+/// No more than one prefetch takes.
+const PART_BYTES: usize = 1 << 10;
 
 /// Runs the connections' tasks.
 #[derive(Default)]
 pub struct Scheduler {
-    queues: Mutex<FairQueues<Runnable>>,
+    ready: Mutex<Ready>,
     turn_began: AtomicU64,
 }
 
+/// Whose turns a task takes.
+pub enum Owner {
+    Credential(Credential),
+    /// Its credential is asked for each turn, since a connection may show a token later.
+    Client(Arc<Client>),
+}
+
+/// What lies in front of a task's state.
+pub struct Tag {
+    owner: Owner,
+    state_bytes: usize,
+}
+
+impl Tag {
+    fn credential(&self) -> Credential {
+        match &self.owner {
+            Owner::Credential(credential) => *credential,
+            Owner::Client(client) => client.credential(),
+        }
+    }
+
+    fn prefetch_owner(&self) {
+        if let Owner::Client(client) = &self.owner {
+            prefetch(&**client);
+        }
+    }
+
+    fn prefetch_state(&self) {
+        let bytes = size_of::<(Self, Arc<Scheduler>)>() + self.state_bytes;
+        let start = std::ptr::from_ref(self).cast::<u8>();
+        for offset in (0..bytes).step_by(PART_BYTES) {
+            prefetch_at(start.wrapping_add(offset), PART_BYTES.min(bytes - offset));
+        }
+    }
+}
+
+#[derive(Default)]
+struct Ready {
+    /// These join their queues together, so that no wake waits for its client to be fetched.
+    woken: Vec<Runnable<Tag>>,
+    queues: FairQueues<Runnable<Tag>>,
+    /// Woken by the next task, if none was found.
+    sleeper: Option<Waker>,
+}
+
+impl Ready {
+    fn push(&mut self, task: Runnable<Tag>) {
+        task.metadata().prefetch_owner();
+        if let Some(sleeper) = self.sleeper.take() {
+            task.metadata().prefetch_state();
+            sleeper.wake();
+        }
+        self.woken.push(task);
+    }
+
+    /// Charges for the last turn, and gives the task whose turn is next. If there is none, `waker` hears of the first.
+    fn pop(&mut self, last_turn: Micros, waker: &Waker) -> Option<Runnable<Tag>> {
+        for task in self.woken.drain(..) {
+            self.queues.push(task.metadata().credential(), task);
+        }
+        self.queues.charge(last_turn);
+        let Some((task, behind)) = self.queues.pop() else {
+            self.sleeper = Some(waker.clone());
+            return None;
+        };
+        if let Some(next) = behind.front() {
+            next.metadata().prefetch_state();
+            next.metadata().prefetch_owner();
+        }
+        Some(task)
+    }
+}
+
 impl Scheduler {
-    /// `credential` is asked at each wake, since a connection may show a token later. Dropping the task ends it.
+    /// Dropping the task ends it.
     pub fn spawn<T: Send + 'static>(
         self: &Arc<Self>,
-        credential: impl Fn() -> Credential + Send + Sync + 'static,
+        owner: Owner,
         future: impl Future<Output = T> + Send + 'static,
-    ) -> Task<T> {
-        let scheduler = self.clone();
-        let schedule = move |runnable| {
-            scheduler
-                .queues
-                .lock()
-                .unwrap()
-                .push(credential(), runnable)
-        };
-        let (runnable, task) = async_task::spawn(future, schedule);
+    ) -> Task<T, Tag> {
+        let (scheduler, state_bytes) = (self.clone(), size_of_val(&future));
+        let schedule = move |runnable| scheduler.ready.lock().unwrap().push(runnable);
+        let builder = async_task::Builder::new().metadata(Tag { owner, state_bytes });
+        let (runnable, task) = builder.spawn(|_| future, schedule);
         runnable.schedule();
         task
     }
@@ -82,7 +155,7 @@ impl Scheduler {
 
     /// Frees the tasks that have been ended, once nothing runs them any more.
     pub fn clear(&self) {
-        let next = || self.queues.lock().unwrap().pop(0, Waker::noop());
+        let next = || self.ready.lock().unwrap().pop(0, Waker::noop());
         std::iter::from_fn(next).for_each(drop);
     }
 
@@ -91,7 +164,7 @@ impl Scheduler {
         let mut now = clock::now().as_micros();
         let (slice_ends, mut last_turn) = (now + SLICE, 0);
         while now < slice_ends {
-            let Some(task) = self.queues.lock().unwrap().pop(last_turn, waker) else {
+            let Some(task) = self.ready.lock().unwrap().pop(last_turn, waker) else {
                 return Poll::Pending;
             };
             self.turn_began.store(now, Relaxed);
@@ -99,7 +172,7 @@ impl Scheduler {
             let began = std::mem::replace(&mut now, clock::now().as_micros());
             last_turn = now.saturating_sub(began);
         }
-        self.queues.lock().unwrap().charge(last_turn);
+        self.ready.lock().unwrap().queues.charge(last_turn);
         Poll::Ready(())
     }
 }
@@ -111,8 +184,6 @@ struct FairQueues<T> {
     running: Credential,
     /// What that credential had used when its turn began. One that has been idle starts from here, and so cannot save up.
     floor: Micros,
-    /// Woken by the next push, if the queues were found empty.
-    sleeper: Option<Waker>,
 }
 
 struct Queue<T> {
@@ -127,7 +198,6 @@ impl<T> Default for FairQueues<T> {
             queues: Vec::new(),
             running: Credential::STRANGERS,
             floor: 0,
-            sleeper: None,
         }
     }
 }
@@ -138,7 +208,6 @@ impl<T> FairQueues<T> {
             queues,
             running,
             floor,
-            sleeper,
         } = self;
         if let Some(queue) = queues
             .iter_mut()
@@ -156,7 +225,6 @@ impl<T> FairQueues<T> {
                 ready: VecDeque::from([task]),
             });
         }
-        sleeper.take().into_iter().for_each(Waker::wake);
     }
 
     fn charge(&mut self, turn: Micros) {
@@ -169,19 +237,15 @@ impl<T> FairQueues<T> {
         }
     }
 
-    /// Charges for the last turn, and gives the task whose turn is next. If there is none, `waker` hears of the first.
-    fn pop(&mut self, last_turn: Micros, waker: &Waker) -> Option<T> {
-        self.charge(last_turn);
+    /// Gives the task whose turn is next, and those that are behind it in its queue.
+    fn pop(&mut self) -> Option<(T, &VecDeque<T>)> {
         let waiting = self
             .queues
             .iter_mut()
             .filter(|queue| !queue.ready.is_empty());
-        let Some(next) = waiting.min_by_key(|queue| queue.used) else {
-            self.sleeper = Some(waker.clone());
-            return None;
-        };
+        let next = waiting.min_by_key(|queue| queue.used)?;
         (self.running, self.floor) = (next.credential, next.used);
-        next.ready.pop_front()
+        Some((next.ready.pop_front()?, &next.ready))
     }
 }
 
@@ -195,7 +259,7 @@ mod tests {
             .chars()
             .for_each(|task| queues.push(Credential(task.into()), task));
         let take_turn = |_| {
-            let task = queues.pop(0, Waker::noop()).unwrap();
+            let (task, _) = queues.pop().unwrap();
             queues.push(Credential(task.into()), task);
             queues.charge(if task.is_uppercase() { 3 } else { 1 });
             task
