@@ -175,7 +175,7 @@ impl Page {
             ("parked_requests", "Requests waiting for the disk to be read", status.parked_requests as u64),
             ("held_reads", "Reads of the disk that have yet to be made or to be used", status.held_reads as u64),
             ("unsynced_bytes", "Bytes waiting for the disk", status.unsynced_bytes as u64),
-            ("cached_bytes", "Bytes of rows kept in memory", status.cached_bytes as u64),
+            ("cached_bytes", "Bytes of rows and receipts kept in memory", status.cached_bytes as u64),
             ("change_log_bytes", "Bytes of the log of changed keys, from which peers catch up", status.change_log_bytes),
             ("feed_bytes", "Bytes kept for the change feed's readers, or 0 if it has none", status.feed_bytes),
             ("outstanding_keys", "Keys with dots that this node has issued and its own row does not show", status.outstanding_keys as u64),

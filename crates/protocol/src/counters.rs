@@ -164,6 +164,8 @@ counters! {
     twins_aliased,
     /// Receipts of writes with idempotency keys that came with the rows which this node fetched
     receipts_fetched,
+    /// Receipts that this node moved between the copies of busy carts, while their readers waited
+    receipts_levelled,
     /// Deltas kept for partitions that this node does not own
     hints_stored,
     /// Peers' requests that this node could not take on, for want of a disk or of room

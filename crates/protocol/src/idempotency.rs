@@ -25,7 +25,7 @@ use std::collections::BinaryHeap;
 use std::num::NonZeroU64;
 
 use bytes::Bytes;
-use cartwheel_causal::{Allocation, Dot, Dots, Row, Timestamp};
+use cartwheel_causal::{Allocation, Dot, Dots, Row, Span, Timestamp};
 use cartwheel_ring::{ClusterHasher, Domain, Key};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -35,6 +35,8 @@ pub(crate) use self::packing::{pack, pack_attempts, unpack, unpack_attempts};
 /// A context carries no more receipts than this, in about so many bytes.
 pub(crate) const MAX_IN_CONTEXT: usize = 16;
 const MAX_CONTEXT_BYTES: usize = 1024;
+/// A read looks among so many of the latest for those to put in its context.
+pub(crate) const LATEST: u64 = 3 * MAX_IN_CONTEXT as u64;
 /// About what the receipt of a write to one line takes in a message.
 pub(crate) const RECEIPT_BYTES: usize = 25;
 
@@ -143,7 +145,16 @@ impl Receipts {
     /// Those that it answers for, with a value or without.
     pub fn dots(&self) -> Dots {
         let aged = self.aged.iter().flat_map(|it| it.spans());
-        (self.values.iter().map(|it| it.dot.span()).chain(aged)).collect()
+        let follows = |a: &Receipt, b: &Receipt| a.dot.span().bound() == b.dot;
+        let span = |run: &[Receipt]| Span {
+            end: run[0].dot.counter + run.len() as u64,
+            ..run[0].dot.span()
+        };
+        self.values
+            .chunk_by(follows)
+            .map(span)
+            .chain(aged)
+            .collect()
     }
 
     pub fn add(&mut self, mut other: Self) {
@@ -159,6 +170,15 @@ impl Receipts {
         let values = self.values.iter().filter(|it| dots.contains(it.dot));
         let aged = self.aged.as_ref().map(|it| it.and(dots));
         Self::new(values.cloned().collect(), aged.unwrap_or_default())
+    }
+
+    /// Whether more of those among `dots` than a context can name are of writes that have a live dot in `shown`.
+    pub fn overflow_a_context(&self, shown: &Row, dots: &Dots) -> bool {
+        dots.count() > MAX_IN_CONTEXT as u64 && {
+            let live = Dots::from_iter(shown.live_spans());
+            let is_live = |it: &&Receipt| dots.contains(it.dot) && it.is_among(&live);
+            self.values.iter().filter(is_live).count() > MAX_IN_CONTEXT
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -190,11 +210,12 @@ pub(crate) fn for_context<'a>(
             .inspect(|left| room = *left)
             .is_some()
     };
-    let mut chosen = Vec::from_iter(receipts.filter(fits).take(MAX_IN_CONTEXT).cloned());
+    let mut chosen = Vec::from_iter(receipts.filter(fits).take(MAX_IN_CONTEXT));
     chosen.sort();
+    chosen.dedup();
     match chosen.is_empty() {
         true => Bytes::new(),
-        false => pack(&chosen),
+        false => pack(chosen),
     }
 }
 

@@ -187,6 +187,7 @@ impl Node {
             self.backfills.beat(local.now);
             local.follow_level();
             let awaits_volumes = local.awaits_volumes();
+            (local.store).sweep_receipts(|it| local.partitions.everywhere.through(it));
             local.store.age_receipts(local.now, || {
                 let is_missed = |it: &NodeId| {
                     *it != local.me

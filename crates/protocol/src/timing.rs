@@ -181,6 +181,8 @@ pub(crate) mod read {
     /// How long a degraded read waits for the replicas that have answered it to compare their receipts, if they
     /// seem to be down or a write is waiting for it.
     pub const SHARING_PATIENCE: Duration = millis(150);
+    /// How long readers wait for the next page of receipts that is being moved for them all, before each sees to its own.
+    pub const LEVELLING_PATIENCE: Duration = millis(2000);
     /// How often a read with a replica in doubt is looked at.
     pub const RECHECK: Duration = millis(6);
 }

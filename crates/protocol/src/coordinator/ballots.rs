@@ -392,6 +392,9 @@ impl Balloting {
                 }
                 Some(mut reading) => {
                     reading.settle_for(verdict);
+                    let Some(party) = desk.level(local, &reading, party) else {
+                        continue;
+                    };
                     let readers = Readers::new(local, party, reading, has_polled_for_tokens);
                     desk.reads.go_on(id, readers);
                 }

@@ -13,6 +13,7 @@ mod hold;
 mod large_rows;
 mod large_writes;
 mod leased_read;
+mod levelling;
 mod looking;
 mod readers;
 mod recount;
@@ -36,6 +37,7 @@ use self::expiring::Expiries;
 use self::finishing::Finishers;
 use self::hold::Holding;
 use self::large_writes::LargeWrites;
+use self::levelling::Levellings;
 use self::looking::Looks;
 use self::readers::Readers;
 use self::recount::Recounts;
@@ -49,7 +51,7 @@ use crate::local::Local;
 use crate::membership::Backing;
 use crate::message::Id;
 use crate::serve::quorum::Support;
-use crate::serve::{self, Due, Inspection, Item, Listing, Tag, Wake};
+use crate::serve::{self, Due, Inspection, Item, Levelling, Listing, Tag, Wake};
 use crate::{List, Map, Read, Reads, Reply, Request, Ticket, Time};
 
 /// Whether a request still needs its coordinator.
@@ -87,6 +89,8 @@ pub(crate) struct Coordinator {
 enum UnderWay {
     Ballot(Box<Balloting>),
     Read(Box<Readers>),
+    /// With the hash of its key.
+    Levelling(u64, Box<Levelling>),
     Write(Due, Box<Writing>),
     Hold(Box<Holding>),
     Inspection(Ticket, Box<Inspection>),
@@ -97,6 +101,7 @@ enum UnderWay {
 #[derive(Default)]
 struct Desk {
     reads: Ballots,
+    levellings: Levellings,
     relayed: RelayedReads,
     relaying: Relaying,
     write_convoys: WriteConvoys,
@@ -119,6 +124,7 @@ impl UnderWay {
         match self {
             Self::Ballot(balloting) => balloting.advance(local, desk),
             Self::Read(readers) => readers.advance(local, desk),
+            Self::Levelling(hash, levelling) => desk.go_on_levelling(local, *hash, levelling),
             Self::Write(due, writing) => {
                 desk.wake.begin_look();
                 let progress = writing.advance(local, desk);
@@ -150,6 +156,7 @@ impl UnderWay {
             Self::Read(readers) => readers
                 .reading
                 .hear(&mut local.turn(), from, tag.round, reply),
+            Self::Levelling(_, it) => it.hear(&mut local.turn(), from, tag.round, reply),
             Self::Write(due, writing) => {
                 desk.wake.begin_look();
                 let progress = writing.hear(local, desk, from, tag, reply);
@@ -399,6 +406,7 @@ impl Coordinator {
     pub fn tick(&mut self, local: &mut Local) {
         let desk = &mut self.desk;
         desk.recounts.tick(local);
+        desk.levellings.tick(local.now);
         desk.relayed.tick(local, &mut desk.reads);
         desk.size_checks.tick(local, &mut desk.write_convoys);
         desk.looks.tick(local, &mut desk.write_convoys);
@@ -422,9 +430,10 @@ impl Coordinator {
                     local.abandon(*ticket);
                     Progress::Done
                 }
-                UnderWay::Listing(..) | UnderWay::Inspection(..) | UnderWay::Hold(_) => {
-                    Progress::UnderWay
-                }
+                UnderWay::Listing(..)
+                | UnderWay::Inspection(..)
+                | UnderWay::Hold(_)
+                | UnderWay::Levelling(..) => Progress::UnderWay,
             };
             progress == Progress::UnderWay
         });
@@ -441,6 +450,7 @@ impl Coordinator {
             + desk.large_writes.waiting_writers()
             + desk.expiries.waiting_readers()
             + desk.reads.readers()
+            + desk.levellings.readers
             + desk.relayed.readers()
             + desk.relaying.carts()
             + desk.write_convoys.passengers()

@@ -40,6 +40,8 @@ pub(super) struct Reader {
     pub max_bytes: usize,
     /// By its key's [back-off](super::back_off).
     pub was_held: bool,
+    /// How often it has waited for a [levelling](super::levelling).
+    pub waits: u8,
     rare: Option<Box<Rare>>,
 }
 
@@ -109,6 +111,7 @@ impl Reader {
             },
             max_bytes: read.max_bytes,
             was_held: false,
+            waits: 0,
             rare: is_rare.then(|| {
                 Box::new(Rare {
                     after: read.after,

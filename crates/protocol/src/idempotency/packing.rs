@@ -21,7 +21,10 @@ struct Packed<Id> {
 
 type List<Id> = SmallVec<[Packed<Id>; 1]>;
 
-fn packed<Id>(receipts: &[Receipt], id_of: impl Fn(IdempotencyId) -> Id) -> List<Id> {
+fn packed<'a, Id>(
+    receipts: impl IntoIterator<Item = &'a Receipt>,
+    id_of: impl Fn(IdempotencyId) -> Id,
+) -> List<Id> {
     let (mut last, step) = ([0; 3], |from: u64, to: u64| to.wrapping_sub(from) as i64);
     let pack = |Receipt {
                     dot,
@@ -38,7 +41,7 @@ fn packed<Id>(receipts: &[Receipt], id_of: impl Fn(IdempotencyId) -> Id) -> List
             spans: allocation.spans.iter().map(span).collect(),
         }
     };
-    receipts.iter().map(pack).collect()
+    receipts.into_iter().map(pack).collect()
 }
 
 /// `None` if any has a dot that no row can have.
@@ -72,13 +75,12 @@ fn unpacked<Id>(list: List<Id>, id_of: impl Fn(Id) -> IdempotencyId) -> Option<V
     list.into_iter().map(unpack).collect()
 }
 
-fn to_bytes(list: &List<impl Serialize>) -> Bytes {
-    let bytes = postcard::to_extend(list, Vec::with_capacity(24 + 32 * list.len()));
-    bytes.expect("receipts can be written to memory").into()
-}
+const FITS: &str = "receipts can be written to memory";
 
-pub(crate) fn pack(receipts: &[Receipt]) -> Bytes {
-    to_bytes(&packed(receipts, |id| id))
+pub(crate) fn pack<'a>(receipts: impl IntoIterator<Item = &'a Receipt>) -> Bytes {
+    let list = packed(receipts, |id| id);
+    let bytes = postcard::to_extend(&list, Vec::with_capacity(24 + 32 * list.len()));
+    bytes.expect(FITS).into()
 }
 
 pub(crate) fn unpack(bytes: &[u8]) -> Option<Vec<Receipt>> {
@@ -86,8 +88,8 @@ pub(crate) fn unpack(bytes: &[u8]) -> Option<Vec<Receipt>> {
 }
 
 /// For receipts that have one id, which is left out.
-pub(crate) fn pack_attempts(receipts: &[Receipt]) -> Bytes {
-    to_bytes(&packed(receipts, |_| ()))
+pub(crate) fn pack_attempts(receipts: &[&Receipt]) -> SmallVec<[u8; 64]> {
+    postcard::to_extend(&packed(receipts.iter().copied(), |_| ()), SmallVec::new()).expect(FITS)
 }
 
 pub(crate) fn unpack_attempts(id: IdempotencyId, bytes: &[u8]) -> Option<Vec<Receipt>> {

@@ -1,11 +1,14 @@
 //! Merging rows and their receipts into this node's copies, whoever has brought them.
 
-use cartwheel_causal::{Row, Taking, Weight};
+use std::cell::LazyCell;
+
+use cartwheel_causal::{Dots, Row, Taking, Weight};
 use cartwheel_ring::{Key, Partition};
+use smallvec::SmallVec;
 
 use super::{Standing, Turn};
 use crate::expiry::{Evidence, Witness};
-use crate::idempotency::Receipts;
+use crate::idempotency::{Receipt, Receipts};
 use crate::store::{Merged, Parcel, StoreUnavailable};
 
 /// So many spans and tags are left alone.
@@ -56,8 +59,44 @@ impl Turn<'_> {
         if parcel.receipts.is_empty() {
             return Ok(Row::default());
         }
-        let new = (parcel.receipts.dots()).without(self.store.row(&parcel.key)?.receipts());
-        self.file_receipts(&parcel.key, &parcel.receipts.only(&new))
+        let (all, copy) = (parcel.receipts.dots(), self.store.row(&parcel.key)?);
+        let new = all
+            .meets(copy.receipts())
+            .then(|| all.without(copy.receipts()));
+        drop(copy);
+        match new {
+            Some(new) => self.file_receipts(&parcel.key, &parcel.receipts.only(&new)),
+            None => self.file_receipts(&parcel.key, &parcel.receipts),
+        }
+    }
+
+    /// An edit's context brings up to sixteen receipts, and those that this copy has met their twins as they came. A dot may have
+    /// been issued twice, so the values must be the same too. The write's own is filed regardless, for the aliases of its dots.
+    pub fn file_receipts_of_a_write(
+        &mut self,
+        Parcel { key, receipts, .. }: &Parcel,
+        delta: &Row,
+    ) -> Result<Row, StoreUnavailable> {
+        if receipts.is_empty() {
+            return Ok(Row::default());
+        }
+        let id = self.store.id_of(key);
+        let (copy, live) = (
+            self.store.row(id)?,
+            LazyCell::new(|| Dots::from_iter(delta.live_spans())),
+        );
+        let is_needed = |it: &&Receipt| {
+            !copy.receipts().contains(it.dot) || it.is_among(&live) || !self.store.has_filed(id, it)
+        };
+        let needed = SmallVec::<[_; 2]>::from_iter(receipts.values().iter().filter(is_needed));
+        drop(copy);
+        match needed.len() == receipts.values().len() {
+            true => self.file_receipts(key, receipts),
+            false => {
+                let needed = needed.into_iter().cloned().collect();
+                self.file_receipts(key, &Receipts::new(needed, Dots::default()))
+            }
+        }
     }
 
     /// Gives the aliases between the receipts and their twins, which the copy then has.

@@ -51,8 +51,8 @@ pub(crate) use self::outline::{Label, Outline, PeersLists};
 pub(crate) use self::peers::{Duty, Holder, Life, Peers, Standing, Waiter};
 pub(crate) use self::poll::{Outlook, Poll};
 pub(crate) use self::read::{
-    Ballot, Canvass, Cause, Footing, Lack, Manner, Particulars, Pushed, Reading, Repair, Setback,
-    Subject, of_cart, quorum,
+    Ballot, Canvass, Cause, Footing, Lack, Levelling, Manner, Particulars, Pushed, Reading, Repair,
+    Setback, Subject, of_cart, quorum,
 };
 pub(crate) use self::relay::{MOST_RELAYS, Order, Proxy, Relayed};
 use self::replica::Replica;

@@ -4,10 +4,12 @@
 //! A node has no clock that outlasts a crash, so both are filed by generation instead of by time: a new generation begins after
 //! each spell of running, lookups try the last two, and older ones are dropped whole. So are those of a row that was let go.
 
+mod filter;
 mod recent;
 #[cfg(test)]
 mod tests;
 
+use std::cell::LazyCell;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
@@ -15,10 +17,12 @@ use cartwheel_causal::{Dot, Dots, Row, Span};
 use cartwheel_ring::{Key, Partition};
 use smallvec::SmallVec;
 
+use self::filter::Filter;
+use self::recent::Filed;
 pub(super) use self::recent::RecentReceipts;
-use super::{Keyed, Store, StoreUnavailable, layout, read_all};
+use super::{Digest, Keyed, Store, StoreUnavailable, layout};
 use crate::Time;
-use crate::idempotency::{self, IdempotencyId, MAX_IN_CONTEXT, Receipt, Receipts};
+use crate::idempotency::{self, IdempotencyId, LATEST, MAX_IN_CONTEXT, Receipt, Receipts};
 use crate::timing::retries::{AGEING_STEP, RECORD_LIFE, SLOW_AGEING_STEP};
 
 /// Attempts remembered under one idempotency key. A later one is still made an alias of these.
@@ -52,6 +56,23 @@ impl DiskAge {
     }
 }
 
+/// Of the generations that are kept, the current one first. One that had entries when the disk was opened has none.
+pub(super) struct Filters {
+    kept: [Option<Filter>; 2],
+    bytes_each: usize,
+}
+
+impl Filters {
+    pub fn new(bytes_each: usize) -> Self {
+        let kept = [None, None];
+        Self { kept, bytes_each }
+    }
+
+    pub fn clear(&mut self) {
+        self.kept = [None, None];
+    }
+}
+
 impl Store {
     pub(super) fn restore_receipts(&mut self) -> Result<(), StoreUnavailable> {
         if let Some(stored) = self.staging.get(layout::AGE)? {
@@ -59,7 +80,24 @@ impl Store {
                 .map_err(|_| self.staging.damaged("the disk's age cannot be decoded"))?;
         }
         self.has_receipts = self.staging.has_any(layout::RECEIPTS)?;
+        for (place, generation) in self.age.kept().enumerate() {
+            let [from, until] =
+                [generation, generation + 1].map(|it| layout::generation(layout::ATTEMPTS, it));
+            self.filters.kept[place] = (!self.staging.has_any_in(&from, &until)?)
+                .then(|| Filter::new(self.filters.bytes_each));
+        }
         Ok(())
+    }
+
+    /// What is kept in memory of receipts and their ids.
+    pub(super) fn receipt_bytes(&self) -> usize {
+        let filters = self.filters.kept.iter().flatten().map(Filter::bytes);
+        self.recent_receipts.bytes() + filters.sum::<usize>()
+    }
+
+    /// To be called at each beat, with the last batch of each partition that every other owner has.
+    pub fn sweep_receipts(&mut self, everywhere_through: impl Fn(Partition) -> Option<u64>) {
+        self.recent_receipts.sweep(everywhere_through);
     }
 
     /// The dots of those that a peer need not send with a key's row.
@@ -86,10 +124,13 @@ impl Store {
         partition: Partition,
         id: IdempotencyId,
     ) -> Result<Vec<Receipt>, StoreUnavailable> {
-        if !self.has_receipts || self.recent_receipts.is_unknown(id) {
+        if !self.has_receipts {
             return Ok(Vec::new());
         }
-        for generation in self.age.kept() {
+        for (generation, filter) in self.age.kept().zip(&self.filters.kept) {
+            if filter.as_ref().is_some_and(|it| !it.may_have(id)) {
+                continue;
+            }
             if let Some(stored) = self
                 .staging
                 .get(&layout::attempts(generation, partition, id))?
@@ -98,7 +139,6 @@ impl Store {
                     .ok_or_else(|| self.staging.damaged(UNDECODABLE));
             }
         }
-        self.recent_receipts.note_unknown(id);
         Ok(Vec::new())
     }
 
@@ -114,41 +154,93 @@ impl Store {
         by_id.sort_by_key(|it| it.request.id);
         let groups = || by_id.chunk_by(|a, b| a.request.id == b.request.id);
         let own = self.row(key);
-        let known = read_all(groups().map(|it| self.attempts(partition, it[0].request.id)));
-        let (own, known) = (own?, known?);
+        // It goes on past what is cold, so that all of that is waited for together.
+        let (mut found, mut outcome) = (Vec::new(), Ok(()));
+        for (place, group) in groups().enumerate() {
+            match self.attempts(partition, group[0].request.id) {
+                Ok(known) if known.is_empty() => {}
+                Ok(known) => found.push((place, known)),
+                Err(cold) => outcome = Err(cold),
+            }
+        }
+        let (own, mut found) = (outcome.and(own)?, found.into_iter().peekable());
 
         let (generation, mut aliases) = (self.age.generation(), Vec::new());
-        for (group, mut known) in groups().zip(known) {
+        for (place, group) in groups().enumerate() {
+            let known = found.next_if(|it| it.0 == place).unwrap_or_default().1;
             if known.len() + group.len() > 1 {
                 aliases.push(idempotency::aliases_among(
                     known.iter().chain(group.iter().copied()),
                 ));
             }
-            known.retain(|it| it.dot != Receipt::UNNUMBERED);
-            let before = known.len();
-            for &receipt in group {
-                if known.len() < MAX_ATTEMPTS && !known.contains(receipt) {
-                    known.push(receipt.clone());
+            let mut all = SmallVec::<[_; 1]>::from_iter(&known);
+            all.retain(|it| it.dot != Receipt::UNNUMBERED);
+            let before = all.len();
+            for receipt in group {
+                if all.len() < MAX_ATTEMPTS && !all.contains(receipt) {
+                    all.push(receipt);
                 }
             }
-            if known.len() > before {
-                let entry = layout::attempts(generation, partition, group[0].request.id);
-                (self.staging).set_copy(&entry, Some(&idempotency::pack_attempts(&known)));
-                self.recent_receipts.note_known(group[0].request.id);
+            if all.len() > before {
+                let id = group[0].request.id;
+                let entry = layout::attempts(generation, partition, id);
+                (self.staging).set_copy(&entry, Some(&idempotency::pack_attempts(&all)));
+                self.filters.kept[0].iter_mut().for_each(|it| it.add(id));
             }
         }
         let is_new = |it: &Receipt| !own.receipts().contains(it.dot);
         let follows =
             |a: &Receipt, b: &Receipt| a.dot.span().bound() == b.dot && is_new(a) == is_new(b);
         let runs = (receipts.values().chunk_by(follows)).filter(|run| is_new(&run[0]));
+        let mut new = SmallVec::<[_; 1]>::new();
         for run in runs.flat_map(|run| run.chunks(MAX_IN_ENTRY)) {
             let entry = layout::receipts(&self.layout, generation, key, run[0].dot);
             self.staging.set(entry, Some(idempotency::pack(run)));
+            new.extend(run);
+        }
+        if !new.is_empty() {
             let row = self.id_of(key);
-            (self.recent_receipts).note_filed(row, run, self.staging.filling_batch());
+            (self.recent_receipts).note_filed(row, &new, self.staging.filling_batch());
         }
         self.has_receipts = true;
         Ok(Row::merge_all(&mut aliases))
+    }
+
+    /// Whether this very receipt is known, with no search of the disk, to have been filed.
+    pub fn has_filed(&self, key: impl Keyed, receipt: &Receipt) -> bool {
+        self.recent_receipts.has(self.id_of(key), receipt)
+    }
+
+    /// All the receipts of a key that were filed after a batch, if they are in memory.
+    pub fn receipts_after(&self, key: &Key, batch: Option<u64>) -> Option<&[Filed]> {
+        self.recent_receipts.after(self.id_of(key), batch?)
+    }
+
+    /// For a reader who has seen this `row` alone: its latest receipts, but for those up to the batch that is `everywhere`.
+    pub fn receipts_for_context(
+        &mut self,
+        key: &Key,
+        (row, digest): (&Row, Digest),
+        everywhere: Option<u64>,
+    ) -> Result<Bytes, StoreUnavailable> {
+        let (id, of) = (self.id_of(key), (digest, everywhere));
+        if let Some(context) = self.recent_receipts.context(id, of) {
+            return Ok(context);
+        }
+        let latest = LazyCell::new(|| row.receipts().latest(LATEST));
+        let context = match self.receipts_after(key, everywhere) {
+            Some([]) => return Ok(Bytes::new()),
+            Some(lone) => {
+                let lone = lone.iter().map(|it| &it.0);
+                idempotency::for_context(lone.filter(|it| latest.contains(it.dot)), row, true)
+            }
+            None => {
+                let latest = self.receipts(key, row.receipts(), &latest, usize::MAX)?;
+                idempotency::for_context(latest.values().iter(), row, true)
+            }
+        };
+        self.recent_receipts.note_context(id, of, context.clone());
+        Ok(context)
     }
 
     /// The first of the `wanted` receipts of a key, until `most` have values. Its row has those that are `held`.
@@ -242,30 +334,18 @@ impl Store {
 
     /// A context's worth of the receipts of a key that a crash would erase.
     pub fn unsynced_receipts(&self, key: &Key) -> Receipts {
-        self.first_unsynced_receipts(key, MAX_IN_CONTEXT)
+        let unsynced = self.recent_receipts.unsynced(|| self.id_of(key)).iter();
+        let values = unsynced.take(MAX_IN_CONTEXT).map(|it| it.0.clone());
+        Receipts::new(values.collect(), Dots::default())
     }
 
-    /// Whether it would erase more than that.
+    pub fn has_unsynced_receipts(&self, key: &Key) -> bool {
+        !self.recent_receipts.unsynced(|| self.id_of(key)).is_empty()
+    }
+
+    /// Whether it would erase more than a context's worth.
     pub fn has_many_unsynced_receipts(&self, key: &Key) -> bool {
-        self.first_unsynced_receipts(key, MAX_IN_CONTEXT + 1)
-            .values()
-            .len()
-            > MAX_IN_CONTEXT
-    }
-
-    fn first_unsynced_receipts(&self, key: &Key, most: usize) -> Receipts {
-        if !self.recent_receipts.has_unsynced(|| self.id_of(key)) {
-            return Receipts::default();
-        }
-        let key = self.nameless(key);
-        let entries = self.age.kept().flat_map(|generation| {
-            let entry = |byte| {
-                layout::receipts(&self.layout, generation, &key, Dot::from_bytes([byte; 16]))
-            };
-            self.staging.unsynced(entry(0)..entry(u8::MAX))
-        });
-        let values = entries.filter_map(|it| idempotency::unpack(it)).flatten();
-        Receipts::new(values.take(most).collect(), Dots::default())
+        self.recent_receipts.unsynced(|| self.id_of(key)).len() > MAX_IN_CONTEXT
     }
 
     /// Those of a row's receipts that a salvaged disk can still find both ways.
@@ -310,6 +390,8 @@ impl Store {
                 self.staging.drop_range(from, until);
             }
             self.recent_receipts.forget();
+            let new = Filter::new(self.filters.bytes_each);
+            self.filters.kept = [Some(new), self.filters.kept[0].take()];
         }
         let stored =
             postcard::to_stdvec(&self.age.steps).expect("a number can be written to memory");

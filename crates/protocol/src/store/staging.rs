@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::ops::{Bound, ControlFlow, Range};
+use std::ops::{Bound, ControlFlow};
 
 use bytes::{Bytes, BytesMut};
 use cartwheel_disk::{Batch, Disk, DiskError, Edit, FinishedRead, TryError, Visitor};
@@ -219,18 +219,14 @@ impl WriteBuffer {
         })
     }
 
-    /// The values in a range that have yet to reach the disk.
-    pub fn unsynced(&self, range: Range<Bytes>) -> impl Iterator<Item = &Bytes> {
-        let batches = [Some(&self.filling), self.in_flight.as_ref()];
-        (batches.into_iter().flatten())
-            .flat_map(move |it| it.entries.range(range.clone()))
-            .filter_map(|(_, value)| value.as_ref())
-    }
-
     /// Whether the disk has an entry with this tag.
     pub fn has_any(&mut self, tag: u8) -> Result<bool, StoreUnavailable> {
+        self.has_any_in(&[tag], &[tag + 1])
+    }
+
+    pub fn has_any_in(&mut self, from: &[u8], until: &[u8]) -> Result<bool, StoreUnavailable> {
         let mut has_any = false;
-        self.scan(&[tag], &[tag + 1], &mut |_, _| {
+        self.scan(from, until, &mut |_, _| {
             has_any = true;
             ControlFlow::Break(())
         })?;

@@ -16,11 +16,11 @@ use super::quorum::{Support, Verdict};
 use super::receipts::Tips;
 use super::{Reading, page, unshared};
 use crate::expiry::{self, Clearance};
-use crate::idempotency::{IdempotencyId, Receipt};
+use crate::idempotency::{self, IdempotencyId, Receipt};
 use crate::message::Id;
 use crate::readiness::Readiness;
 use crate::serve::items::{Answers, Asked, Copies, Question, Tenure};
-use crate::serve::{self, ToReplica, Turn, Wake};
+use crate::serve::{self, Standing, ToReplica, Turn, Wake};
 use crate::store::{Digest, Page, PageStart, Parcel};
 use crate::{Found, Level, Read};
 
@@ -90,10 +90,13 @@ impl Glimpse {
         })
     }
 
-    /// Merges a later copy into this node's, unless that takes receipts or the device. Says whether it has.
+    /// Merges a later copy into this node's, unless that takes more receipts than it came with, or the device. Says whether it has.
     fn mend(&self, turn: &mut Turn, name: &Key, (page, row): (&Page, &Row)) -> bool {
-        let parcel = Parcel::bare(name.clone(), page.row.clone());
-        let is_mended = row.receipts() == self.row.receipts()
+        let parcel = Parcel {
+            receipts: page.receipts.clone(),
+            ..Parcel::bare(name.clone(), page.row.clone())
+        };
+        let is_mended = turn.has_receipts_for(&parcel, row).is_ok_and(|it| it)
             && turn.has_disk()
             && turn.store.has_room()
             && turn.keep(&parcel, row).is_ok();
@@ -199,6 +202,40 @@ impl Subject {
 
     pub fn has_own_copy(&self) -> bool {
         self.own.is_some()
+    }
+
+    /// The receipts for the context of a plain answer, whose row is that of all the `pages`, or else this node's. `None` if some
+    /// would have to be fetched, compared or shared.
+    fn records(
+        &self,
+        turn: &mut Turn,
+        terms: &Terms,
+        pages: &[&Page],
+        found: &Found,
+    ) -> Option<Bytes> {
+        let (row, own) = (&*found.decoded, self.own.as_ref());
+        if !terms.has_safe_copies {
+            let own = own.filter(|it| pages.iter().all(|page| page.row == it.page.row))?;
+            let everywhere = turn.partitions.everywhere.through(self.partition);
+            let records =
+                (turn.store).receipts_for_context(&self.key, (row, own.digest), everywhere);
+            return records.ok();
+        }
+        let mut exposed = pages.iter().copied().chain(own.map(|it| &it.page));
+        let is_same = own.is_none_or(|it| it.row.receipts() == row.receipts());
+        if is_same && exposed.clone().all(|it| it.receipts.is_empty()) {
+            return Some(Bytes::new());
+        }
+        let mut all = exposed.next()?.receipts.clone();
+        exposed.for_each(|it| all.add(it.receipts.clone()));
+        if let Some(own) = own.filter(|_| !is_same) {
+            let lacked = row.receipts().without(own.row.receipts());
+            (row.receipts().includes(own.row.receipts())
+                && all.dots().includes(&lacked)
+                && !all.overflow_a_context(row, &lacked))
+            .then_some(())?;
+        }
+        Some(idempotency::for_context(all.values().iter(), row, true))
     }
 
     /// The share of a ballot that it takes, of [`Ballot::ROOM`].
@@ -387,6 +424,7 @@ impl Ballot {
         let is_passed_over =
             |it: &Answer| !it.is_fit && (!it.is_wanted || poll.owners.contains(&it.node));
         let is_far = |it: &Answer| it.is_fit && turn.view.dc_of(it.node) != turn.dc;
+        let is_prompt = |it: &NodeId| turn.peers.link(*it) == Standing::Prompt;
         let is_plain = (verdict == Verdict::Answer
             || is_degraded && !self.answers.iter().any(is_passed_over))
             && self.particulars.is_none()
@@ -400,10 +438,10 @@ impl Ballot {
                 && poll.owners.contains(&turn.me)
                 && poll.readiness(turn.me) < Readiness::Quorum
                 && poll.voters().count() + 1 == poll.owners.len(),
-            spans_data_centers: !is_degraded
+            has_safe_copies: !is_degraded
                 && super::sharing::are_two_most(turn)
                 && poll.voters().nth(1).is_some()
-                && self.answers.iter().any(is_far),
+                && (self.answers.iter().any(is_far) || poll.owners.iter().all(is_prompt)),
         })
     }
 
@@ -491,16 +529,17 @@ impl Ballot {
             _ => return None,
         };
         if !only_shows {
-            let mut all = pages.iter().copied().chain(own.iter().map(|it| &it.page));
-            let needs_receipts = !row.receipts().is_empty()
-                && (!terms.spans_data_centers || all.any(|it| !it.receipts.is_empty()));
             let may_be_spent = row.run_count() > Row::FEW_RUNS
                 && is_everywhere.unwrap_or_else(|| turn.is_everywhere(key, &encoded));
-            (!needs_receipts && !may_be_spent).then_some(())?;
+            (!may_be_spent).then_some(())?;
         }
+        let has_receipts = !only_shows && !row.receipts().is_empty();
         let mut found = Box::new(page::of_cart(encoded, row, terms.is_degraded));
+        if has_receipts {
+            found.records = self.subjects[place].records(turn, terms, &pages, &found)?;
+        }
         if terms.is_degraded || is_unshared {
-            crate::idempotency::mark_as_degraded(&mut found.records);
+            idempotency::mark_as_degraded(&mut found.records);
             found.voters = terms.voters.clone();
         }
         Some((found, others))
@@ -528,6 +567,6 @@ pub(crate) struct Terms {
     /// This node is an owner, and the only one that has not voted.
     is_without_vote: bool,
     voters: SmallVec<[NodeId; 2]>,
-    /// Receipts that all copies have are then on both sides of any cut.
-    spans_data_centers: bool,
+    /// Receipts that all copies have are on most owners, and not known to be on one side of a cut.
+    has_safe_copies: bool,
 }

@@ -5,6 +5,7 @@
 
 mod ballot;
 mod canvass;
+mod levelling;
 mod page;
 pub(super) mod patching;
 pub(super) mod pushing;
@@ -33,6 +34,7 @@ use crate::{Attempts, Found, Moment, Read, Refusal, Source};
 
 pub(crate) use self::ballot::{Ballot, Particulars, Setback, Subject};
 pub(crate) use self::canvass::{Canvass, Footing, Lack, Manner};
+pub(crate) use self::levelling::Levelling;
 pub(super) use self::page::answer;
 pub(crate) use self::page::of_cart;
 pub(crate) use self::pushing::Pushed;

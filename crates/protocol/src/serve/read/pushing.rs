@@ -12,6 +12,7 @@ use cartwheel_causal::Row;
 use cartwheel_ring::{Key, NodeId};
 use fixedbitset::FixedBitSet;
 
+use crate::idempotency::LATEST;
 use crate::message::Id;
 use crate::serve::{Item, Request, Tag, ToReplica, Turn};
 use crate::store::{Digest, Parcel, RowId};
@@ -30,8 +31,6 @@ const MAX_KEYS: usize = 1 << 16;
 const MEMORY: Duration = Duration::from_mins(1);
 /// While links are coming back, writes pass an owner by. So a row that has changed goes again, after a pause that doubles from this.
 const PAUSE: Duration = millis(25);
-/// A voter that lacks any earlier receipts takes no row.
-const MOST_RECEIPTS: u64 = 128;
 /// That is 128 KB, in which a minute's outage of a busy node sets one bit in twenty.
 const SHORT_BITS: usize = 1 << 20;
 
@@ -119,9 +118,13 @@ impl Unsettled {
         };
         (turn.peers.pushed.copies.get(&place).is_none_or(is_due)).then_some(())?;
         let (key, held) = (turn.store.with_name(&self.key).ok()?, self.row.receipts());
-        let latest = held.latest(MOST_RECEIPTS);
+        let everywhere = turn.partitions.everywhere.through(turn.partition_of(&key));
+        let lacked = match turn.store.receipts_after(&key, everywhere) {
+            Some(unsettled) => held.and(&unsettled.iter().map(|it| it.0.dot.span()).collect()),
+            None => held.latest(LATEST),
+        };
         let parcel = Parcel {
-            receipts: turn.store.receipts(&key, held, &latest, usize::MAX).ok()?,
+            receipts: turn.store.receipts(&key, held, &lacked, usize::MAX).ok()?,
             ..Parcel::bare(key, self.encoded.clone())
         };
         let share = ToReplica::Share {

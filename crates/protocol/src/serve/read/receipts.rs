@@ -3,14 +3,12 @@
 use cartwheel_causal::{Dots, Span};
 use serde::{Deserialize, Serialize};
 
-use crate::idempotency::MAX_IN_CONTEXT;
+use crate::idempotency::LATEST;
 
 /// A read fetches and compares so many at a time.
 pub(in crate::serve) const MAX_FETCHED: u64 = 8192;
 /// It fetches no more than this of those that it can do without. That covers the writes in flight on a hot cart.
 const FEW: u64 = 256;
-/// Of more, it looks among so many of the latest for those to put in its context.
-const LATEST: u64 = 3 * MAX_IN_CONTEXT as u64;
 const MAX_TIPS: usize = 16;
 
 /// The receipts of one copy.

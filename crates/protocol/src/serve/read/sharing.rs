@@ -21,10 +21,11 @@ use cartwheel_causal::{Dots, Row};
 use cartwheel_ring::{NodeId, Space};
 use smallvec::SmallVec;
 
+use super::levelling::{Leg, MANY};
 use super::receipts::{Compared, Differences, Held, MAX_FETCHED};
 use super::{Answered, Reading};
 use crate::idempotency::carrying::MOST_CARRIED;
-use crate::idempotency::{self, MAX_IN_CONTEXT, Receipt, Receipts};
+use crate::idempotency::{self, Receipts};
 use crate::readiness::Readiness;
 use crate::serve::{
     self, Duty, Life, Peers, Request, Shared, Standing, Tag, ToReplica, Turn, Waiter, Wake,
@@ -165,13 +166,6 @@ impl Sharing {
             self.exposed = self.exposed.or(&page.receipts.dots());
             self.receipts.add(std::mem::take(&mut page.receipts));
         }
-    }
-
-    /// How many of those among `dots` are of writes that have a live dot in `shown`.
-    fn live_in(&self, shown: &Row, dots: &Dots) -> usize {
-        let live = Dots::from_iter(shown.live_spans());
-        let is_live = |it: &&Receipt| dots.contains(it.dot) && it.is_among(&live);
-        self.receipts.values().iter().filter(is_live).count()
     }
 
     /// Even those that the read has shared may be on one disk, and otherwise only in memory.
@@ -360,6 +354,24 @@ impl Reading {
         }))
     }
 
+    /// The receipts that are too many for each read to move for itself, and whether this one would have to.
+    pub fn legs(&self, turn: &Turn) -> Option<(Vec<Leg>, bool)> {
+        let merged = self
+            .merged
+            .as_ref()
+            .filter(|it| it.receipts().count() > MANY)?;
+        (self.copies.len() > 1 && !self.sharing.is_degraded).then_some(())?;
+        let shown = self.shown();
+        let copies = shown
+            .iter()
+            .map(|it| (it.node, it.votes, it.row.receipts()));
+        let legs = Leg::between(turn.me, &SmallVec::<[_; 3]>::from_iter(copies));
+        (!legs.is_empty()).then_some(())?;
+        let lacks_many = |it: &Shown| merged.receipts().without(it.row.receipts()).count() > MANY;
+        let needs_them = shown.iter().all(lacks_many) || self.is_in_part(turn, merged, &shown);
+        Some((legs, needs_them))
+    }
+
     /// Asks as few replicas as will do, the nearest first.
     fn fetch(&self, turn: &Turn, shown: &[Shown], wanted: &Dots) -> Option<Round> {
         let wanted =
@@ -411,7 +423,7 @@ impl Reading {
     fn is_in_part(&self, turn: &Turn, merged: &Row, shown: &[Shown]) -> bool {
         // A read that asked for fewer than W copies has chosen to rely on fewer.
         let w = turn.settings.w.min(shown.len());
-        self.copies.len() > 1 && self.read.key.space() == Space::Cart && {
+        self.copies.len() > 1 && self.read.key.space() == Space::Cart && !self.read.only_shows && {
             let (dead, rows) = (merged.dead(), || shown.iter().map(|it| &it.row));
             let is_on_w = |dots: &Row, copies: &mut dyn Iterator<Item = Row>| {
                 dots.without(&seen_by(w, copies)).is_empty()
@@ -429,9 +441,8 @@ impl Reading {
         Differences { lacked, lone, .. }: &Differences,
         is_in_part: bool,
     ) -> Option<Round> {
-        let exposed = lone.and(lacked);
-        let overflows_context = exposed.count() > MAX_IN_CONTEXT as u64
-            && self.sharing.live_in(merged, &exposed) > MAX_IN_CONTEXT;
+        let overflows_context =
+            (self.sharing.receipts).overflow_a_context(merged, &lone.and(lacked));
         // More than can be fetched are left to the pull that is under way.
         let shares_receipts = (overflows_context
             || (self.read.shares_receipts && !lacked.is_empty()))

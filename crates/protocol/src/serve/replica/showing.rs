@@ -97,7 +97,7 @@ fn news(
     };
     let is_news = *have != Some(turn.store.digest(key)?)
         || attempts.as_ref().is_ok_and(|it| !it.is_empty())
-        || !turn.store.unsynced_receipts(key).is_empty();
+        || turn.store.has_unsynced_receipts(key);
     if !is_news {
         return attempts.map(|_| None);
     }
@@ -107,7 +107,7 @@ fn news(
     let mut page = turn.page(key, PageStart { from, unwanted })?;
     (page.receipts).add(Receipts::new(attempts?, Dots::default()));
     if let Some(tips) = tips {
-        let row = turn.store.decode(key, &page.row)?;
+        let row = turn.store.row(key)?;
         let wanted = tips.wanted_of(row.receipts());
         let wanted = wanted.without(&page.receipts.dots());
         let values = (turn.store).receipts(key, row.receipts(), &wanted, usize::MAX)?;

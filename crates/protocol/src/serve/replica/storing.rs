@@ -169,7 +169,7 @@ impl Replica {
             return Ok(Err(CopyNews::TooLate));
         }
         // A report must have the aliases.
-        let aliases = turn.file_receipts(key, &parcel.receipts)?;
+        let aliases = turn.file_receipts_of_a_write(parcel, row)?;
         let mut remark = Remark::usual(clock);
         if let Some(report) = report {
             remark.report = report.news(turn, key, row)?;

@@ -121,7 +121,7 @@ fn only_member(key: &Key) -> Cluster {
     cluster
 }
 
-fn add_alone(item: &str) -> Write {
+pub fn add_alone(item: &str) -> Write {
     Write {
         w: 1,
         ..add(item, 1)

@@ -1,25 +1,10 @@
-//! What idempotency keys cost the reads of a cart, in a cut and at its heal.
+//! What idempotency keys cost the reads of a cart in a cut.
 
-use std::cell::Cell;
-use std::rc::Rc;
+use cartwheel_checker::Write;
+use cartwheel_sim::{add, cart, seconds};
 
-use cartwheel_checker::{Read, Request, Write};
-use cartwheel_sim::{Cluster, add, cart, millis, seconds};
-
-use super::{A, C, add_alone, cluster_of};
-
-/// The bytes that requests make nodes send each other during `work`.
-fn bytes_sent(cluster: &mut Cluster, work: impl FnOnce(&mut Cluster)) -> usize {
-    let total = Rc::new(Cell::new(0));
-    let counted = total.clone();
-    cluster.watch(move |item| {
-        if !item.perhaps().is_background() {
-            counted.update(|it| it + item.bytes());
-        }
-    });
-    work(cluster);
-    total.get()
-}
+use super::cluster_of;
+use crate::receipt_costs::bytes_sent;
 
 #[test]
 #[should_panic = "each read fetches the receipts again"]
@@ -55,45 +40,5 @@ fn a_read_in_a_cut_costs_no_more_for_the_carts_idempotency_keys() {
     assert!(
         keyed < 2 * plain,
         "each read fetches the receipts again: {keyed} bytes, against {plain}"
-    );
-}
-
-#[test]
-#[should_panic = "each read compares the receipts again"]
-fn reads_at_a_heal_compare_a_carts_idempotency_keys_once() {
-    let [one, many] = [1, 10].map(|reads| {
-        let (key, mut cluster) = (cart("k"), cluster_of(1));
-        cluster.isolate(&[C]);
-        for number in 0..1000 {
-            for (side, id) in [(A, number), (C, 1000 + number)] {
-                let idempotency_key = Some(id);
-                cluster.save(
-                    side,
-                    &key,
-                    Write {
-                        idempotency_key,
-                        ..add_alone("mug")
-                    },
-                );
-            }
-        }
-        cluster.heal();
-        cluster.hold(|item| item.is_background());
-        cluster.run_for(seconds(3));
-        bytes_sent(&mut cluster, |cluster| {
-            for _ in 0..reads {
-                let of_all = Read {
-                    r: 3,
-                    ..Read::default()
-                };
-                cluster.submit(A, &key, Request::Read(of_all));
-                cluster.run_for(millis(3));
-            }
-            cluster.run_for(seconds(3));
-        })
-    });
-    assert!(
-        many < 2 * one,
-        "each read compares the receipts again: {many} bytes for ten, and {one} for one"
     );
 }
