@@ -5,7 +5,7 @@ summary: "a write whose client may have gone waits for it, and only a close that
 
 # Doubt about a client delays its write
 
-*2027-01-10. Status: current.*
+*2027-01-10. Status: current. [Reading ahead into a file](reading-ahead-into-a-file.md) amends it.*
 
 **Decision.** One call, `presence::confirm`, waits for the client if that is in doubt, and then checks for a close. The checks are private to it. No look ahead refuses anything, and HTTP looks and waits as Redis does.
 
@@ -52,4 +52,4 @@ A stopping node keeps back its last byte only while no command is under way, so 
 ## What is left
 
 A write is still refused if its client acknowledges nothing for 5 s. So is one that has spent its byte, meets a second stall, finds new lines, and hears nothing more from its client.
-A half close goes unseen behind over 4.5 MiB, behind 10 s of a slow link, or when the looks of a node hold 32 MiB. That is a new way to lose an add, and [a known issue](../docs/known-issues.md#a-half-closed-connections-removal-can-take-a-later-add).
+A half close went unseen behind 10 s of a slow link, or when the looks of a node held 32 MiB. That was a new way to lose an add, and [a file has closed it](reading-ahead-into-a-file.md).

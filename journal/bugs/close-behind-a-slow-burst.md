@@ -23,5 +23,5 @@ To look thoroughly only if a line's stamp is recent would stall a busy connectio
 **Cost.** The removals of a burst of over 32 KiB wait until it has come, and for 5 ms more. On loopback, pipelines of 1,500 `HSET`s took 319 to 334 ms before and 301 to 330 ms after, and those of 60,000 took 9.6 to 11.6 s and 9.1 to 10.2 s, in three runs each on a busy machine.
 
 **What is left.** A close still goes unseen while under 32 KiB is unread or 50 ms have passed, and if a backlog's packets end with commands by chance.
-A half close goes unseen when the node has no memory to read as far, where release 0.4.0 refused the write, and every open connection's too. Waiting for that memory was rejected: in an overload only seven connections at a time would make any removal.
+A half close [went unseen](half-close-beyond-the-memory.md) when the node had no memory to read as far.
 A proxy that keeps its own connection open hides every close, which [no store can help](../../docs/impossible.md#a-command-runs-after-its-client-has-silently-given-up).

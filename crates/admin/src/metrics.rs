@@ -320,6 +320,11 @@ impl Page {
         )
         .is(reading.connection_buffer_bytes);
         self.gauge(
+            "cartwheel_client_overflow_bytes",
+            "Bytes of stalled connections' requests that wait in a file",
+        )
+        .is(reading.overflow_bytes);
+        self.gauge(
             "cartwheel_client_buffered_bytes",
             "Bytes reserved for clients' requests and replies",
         )

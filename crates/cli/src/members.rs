@@ -5,7 +5,7 @@ use std::io::{IsTerminal, stdin};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use cartwheel_admin::api::{MachinePreview, Overview, Preview, Removed, Status, WorkKind};
+use cartwheel_admin::api::{MachinePreview, Overview, Preview, Removed, Stage, Status, WorkKind};
 use cartwheel_runtime::{clock, removal_number};
 use serde_json::json;
 
@@ -413,11 +413,13 @@ impl Movers {
         }
     }
 
-    /// The names of the gainers that have yet to be seen done. A data center that is down as a whole is removed node by node, so
-    /// its nodes are left out.
+    /// The names of the gainers that have yet to be seen done. Those of a data center that is being retired are left out:
+    /// nothing is to stay there, and one that is down is removed node by node.
     fn awaited(&self, overview: &Overview) -> String {
         let dcs = overview.datacenters.iter();
-        let dcs = dcs.filter(|dc| dc.nodes.iter().any(|it| it.vitals.is_some()));
+        let ending = (overview.change.as_ref())
+            .filter(|it| matches!(it.stage, Stage::Retiring | Stage::Cancelled));
+        let dcs = dcs.filter(|dc| ending.is_none_or(|it| it.dc != dc.name));
         let names = dcs.flat_map(|dc| &dc.nodes).map(|it| &it.name[..]);
         let names = names.filter(|it| self.gainers.contains(*it) && self.unfinished.contains(*it));
         Vec::from_iter(names).join(", ")

@@ -44,7 +44,7 @@ pub struct Outcome {
     /// To be written together, with the context of the row. There is no write if there are none.
     pub changes: Vec<Change>,
     /// For the first so many commands, at least one. The others have not run, and are to be a job of their own: the first of
-    /// them has a long reply, would undo the renewal of a key that is out of sight, or comes after scripts that have filled the job.
+    /// them has a long reply, would undo the renewal of a key that is out of sight, follows the first line after a checkout, or comes after scripts that have filled the job.
     pub answers: Vec<Answer>,
     /// The concurrent versions that a `SET` has replaced, apart from the one that `GET` would have shown.
     pub replaced_versions: usize,
@@ -133,6 +133,8 @@ pub struct Run<'a> {
     interpreter: Option<&'a dyn Interpreter>,
     /// The changes and bytes of the commands so far, with the steps that their scripts have taken.
     weight: (usize, usize),
+    /// How many commands had run when one first left a line of its own.
+    filled_by: Option<usize>,
 }
 
 /// Takes a step, unless it has more matching to do, which is then left in `search`.
@@ -184,6 +186,7 @@ impl<'a> Run<'a> {
             search: None,
             interpreter: None,
             weight: (0, 0),
+            filled_by: None,
         }
     }
 
@@ -198,20 +201,37 @@ impl<'a> Run<'a> {
         let next = self.commands.get(done);
         let has_begun = self.steps > 0 || self.is_matching();
         let Some(command) = next.filter(|it| has_begun || self.admits(it)) else {
-            return Break(Ok(self.finish()));
+            return match self.filled_by.filter(|_| self.hides_a_new_cart()) {
+                Some(count) => {
+                    self.begin_again_with(count);
+                    Continue(())
+                }
+                None => Break(Ok(self.finish())),
+            };
         };
         match self.take_step(command) {
             Ok(()) => {}
             Err(too_large) if done == 0 => return Break(Err(too_large)),
             // It may have made some of its changes.
-            Err(ReplyTooLarge) => {
-                *self = Self {
-                    interpreter: self.interpreter,
-                    ..Self::of(&self.commands[..done], self.basis)
-                }
-            }
+            Err(ReplyTooLarge) => self.begin_again_with(done),
         }
         Continue(())
+    }
+
+    /// Leaves all but the first so many commands to another job.
+    fn begin_again_with(&mut self, count: usize) {
+        *self = Self {
+            interpreter: self.interpreter,
+            ..Self::of(&self.commands[..count], self.basis)
+        }
+    }
+
+    /// Whether a key that was checked out is empty again. As one write, the commands would leave the checkout as the feed's last word.
+    fn hides_a_new_cart(&self) -> bool {
+        let row = self.basis.row;
+        !self.draft.has_written_contents()
+            && row.was_checked_out() == Some(true)
+            && row.key_type().is_none()
     }
 
     /// Whether the next command is to be part of this write. The first always is.
@@ -266,6 +286,9 @@ impl<'a> Run<'a> {
                 awaits_the_write: self.draft.has_changes(),
                 renews,
             });
+            if self.filled_by.is_none() && self.draft.has_written_contents() {
+                self.filled_by = Some(self.answers.len());
+            }
         }
         Ok(())
     }

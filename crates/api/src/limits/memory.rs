@@ -12,6 +12,9 @@
 //! A request asks for all that it needs of a pool at once, and `pool` decides who is served. A client that is
 //! slow with memory that others wait for is cut off: see `idle`.
 
+mod overflow;
+mod read_ahead;
+
 use std::future::poll_fn;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,6 +24,8 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use tokio::sync::Notify;
 
+use self::overflow::Overflow;
+pub use self::read_ahead::ReadAhead;
 use super::pool::{Accounts, Ticket};
 use super::{Client, Credential, PoolReading, Rejection};
 
@@ -29,9 +34,6 @@ pub const ALLOWANCE_BYTES: usize = 32 << 10;
 
 /// For reading a cart of some 2,000 lines.
 const MIDDLING_BYTES: usize = 192 << 10;
-
-/// What is read ahead leaves its connection this much for the commands that it runs.
-const HEADROOM_BYTES: usize = 1 << 20;
 
 /// Spare memory is only for things of which so many would fit in the common pool.
 const SPARE_SHARES: usize = 16;
@@ -66,8 +68,9 @@ pub struct Budget {
     /// What one connection may draw from the common pool, and also how much of its replies may wait for it.
     /// It is generous, since some clients send a whole pipeline before they read any of its replies.
     connection_bytes: usize,
-    /// What all connections have [read ahead](ReadAhead).
+    /// What all connections have [read ahead](ReadAhead) into memory.
     read_ahead_bytes: AtomicUsize,
+    pub overflow: Overflow,
 }
 
 impl Budget {
@@ -79,6 +82,7 @@ impl Budget {
             second_chance: Notify::new(),
             connection_bytes: (bytes / 8).max(12 << 20),
             read_ahead_bytes: AtomicUsize::new(0),
+            overflow: Overflow::default(),
         }
     }
 
@@ -318,42 +322,6 @@ impl MemoryPermit {
 }
 
 impl Drop for MemoryPermit {
-    fn drop(&mut self) {
-        self.resize(0);
-    }
-}
-
-/// The memory for what one connection has read ahead of its requests. It is never waited for.
-pub struct ReadAhead(MemoryPermit);
-
-impl ReadAhead {
-    pub fn new(client: &Arc<Client>) -> Self {
-        Self(MemoryPermit::empty(client))
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.0.bytes
-    }
-
-    /// Whether the common pool has some to spare, and leaves half to pipelines. Those fill it in an overload, just when connections
-    /// stall. So what `is_needed` may overdraw it, up to a quarter for all connections, and pipelines then get that much less.
-    pub fn has_room(&mut self, is_needed: bool) -> bool {
-        let (bytes, capacity) = (self.0.bytes, self.0.accounts().capacity);
-        let all = self.0.client.limits.budget.read_ahead_bytes.load(Relaxed);
-        let has_room = (is_needed && all < capacity / 4)
-            || self.0.try_grow_within(bytes + HEADROOM_BYTES, capacity / 2);
-        self.0.resize(bytes);
-        has_room
-    }
-
-    pub fn resize(&mut self, bytes: usize) {
-        let all = &self.0.client.limits.budget.read_ahead_bytes;
-        all.fetch_add(bytes.wrapping_sub(self.0.bytes), Relaxed);
-        self.0.resize(bytes);
-    }
-}
-
-impl Drop for ReadAhead {
     fn drop(&mut self) {
         self.resize(0);
     }

@@ -84,6 +84,8 @@ pub struct Reading {
     pub unauthenticated_bytes: usize,
     /// What the other connections hold beside the pools.
     pub connection_buffer_bytes: usize,
+    /// The length of the file for what they read ahead with no memory.
+    pub overflow_bytes: usize,
     /// What Redis connections remember of their writes.
     pub own_write_bytes: usize,
     pub pools: Vec<PoolReading>,
@@ -118,6 +120,7 @@ impl Meters {
             unauthenticated_connections: self.limits.connections_in(Group::Strangers),
             unauthenticated_bytes: self.limits.buffers.strangers.load(Relaxed),
             connection_buffer_bytes: self.limits.buffers.clients.load(Relaxed),
+            overflow_bytes: self.limits.budget.overflow.bytes(),
             own_write_bytes: self.limits.own_write_bytes.load(Relaxed),
             pools: Pool::ALL.map(|pool| self.limits.budget.read(pool)).into(),
             rejected: REJECTIONS.into_iter().zip(rejected).collect(),

@@ -2,10 +2,10 @@
 //!
 //! TCP delivers a close after the data before it, so `presence` cannot see one while the node leaves that data unread. A
 //! reply would draw a reset from a closed socket, but a stalled connection sends none. So after a stall, a Redis connection that
-//! has unread commands does nothing more until it has read ahead into memory, and has a [`Finding`]. Unless that is the close,
+//! has unread commands does nothing more until it has read ahead, and has a [`Finding`]. Unless that is the close,
 //! writes that would take something away then wait for the client to [acknowledge a byte](suspicion).
 //!
-//! Reading ahead alone finds a half close. So a look at a flow that goes on, and may be a backlog, lasts for many seconds. After the first half of one it holds up only those writes.
+//! Reading ahead alone finds a half close. So a look lasts for as long as a flow that may be a backlog, and goes on into a file if there is no memory. After half a second it holds up only those writes.
 //!
 //! A connection that wakes to a socket which is already full cannot tell for how long it was. It looks in the same way, but
 //! briefly: nearly always, that is just a long pipeline. So does one that has stalled for a moment. If the flow pauses in the middle
@@ -17,7 +17,6 @@
 mod framing;
 mod suspicion;
 
-use std::collections::VecDeque;
 use std::io;
 use std::mem::take;
 use std::pin::Pin;
@@ -25,7 +24,6 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
-use bytes::{Buf, Bytes};
 use tokio::io::ReadBuf;
 use tokio::time::{Sleep, sleep};
 
@@ -44,14 +42,14 @@ const LEAST_BACKLOG_BYTES: usize = 1 << 10;
 const BURST_BYTES: usize = 32 << 10;
 /// By default, Linux lets a socket hold up to 4 MiB that it has yet to send.
 const CLIENTS_KERNEL_BYTES: usize = 9 << 19;
-const CHUNK_BYTES: usize = 16 << 10;
+const CHUNK_BYTES: usize = ReadAhead::CHUNK_BYTES;
 /// A look can end with a round that brings less than a chunk. That is longer than a client's round trip.
 const ROUND: Duration = Duration::from_millis(100);
 const BRIEF_ROUND: Duration = Duration::from_millis(5);
 /// What still flows after so many is held up by the network and not by this node, or comes from a client that is there.
 const MOST_ROUNDS: u32 = 5;
-/// In this time, a link of 4 Mbit/s brings all that a client's kernel can hold.
-const LONGEST_LOOK: Duration = Duration::from_secs(10);
+/// A file that has taken nothing for so long is on a disk that hangs.
+const PATIENCE_WITH_THE_FILE: Duration = Duration::from_secs(5);
 /// A flow that pauses between commands so many times in a row has no backlog.
 const CLEAN_LULLS: u32 = 4;
 /// In the middle of a command, the flow has dried up only after so many. A lost packet has been sent again by then.
@@ -72,10 +70,9 @@ pub struct LookAhead<'a> {
     /// The last look was for a stranger, who gets no memory.
     looks_again: bool,
     suspicion: Option<Suspicion>,
-    chunks: VecDeque<Bytes>,
-    /// As at the end of those, between looks.
+    ahead: ReadAhead,
+    /// As at the end of that, between looks.
     framing: Option<Framing>,
-    memory: ReadAhead,
 }
 
 /// How a connection waits for its next round.
@@ -105,8 +102,10 @@ enum Finding {
     Chats,
     /// More has come than the client's kernel can have held, so it was still writing, unless a proxy has held the rest.
     Floods,
-    /// There is no memory or time for more.
+    /// A brief look, or a stranger's, has no memory or time for more. Another follows if it is needed.
     Nothing,
+    /// The file takes no more either, or the node is stopping. The writes that wait are refused.
+    GaveUp,
 }
 
 struct Look {
@@ -126,6 +125,8 @@ struct Look {
     silent_rounds: u32,
     /// The most of those after which more has come.
     longest_silence: u32,
+    /// Present while it waits for the file.
+    patience: Option<Pin<Box<Sleep>>>,
 }
 
 impl Look {
@@ -142,6 +143,7 @@ impl Look {
             clean_lulls: 0,
             silent_rounds: 0,
             longest_silence: 0,
+            patience: None,
         }
     }
 
@@ -166,14 +168,11 @@ impl Look {
         } else {
             self.silent_rounds += 1;
         }
-        let (is_silent, longest) = match cause {
+        let is_silent = match cause {
             // One packet of many ends with a command by chance.
-            Cause::Burst => (
-                is_clean && self.silent_rounds > 2 * self.longest_silence,
-                STALL,
-            ),
-            Cause::Stall if is_clean => (self.silent_rounds > 0, LONGEST_LOOK),
-            Cause::Stall => (self.silent_rounds >= SILENT_ROUNDS, LONGEST_LOOK),
+            Cause::Burst => is_clean && self.silent_rounds > 2 * self.longest_silence,
+            Cause::Stall if is_clean => self.silent_rounds > 0,
+            Cause::Stall => self.silent_rounds >= SILENT_ROUNDS,
         };
         let is_long = self.rounds >= MOST_ROUNDS;
         let is_slight = take(&mut self.brought_in_round) < CHUNK_BYTES;
@@ -181,7 +180,8 @@ impl Look {
         match () {
             () if self.clean_lulls == CLEAN_LULLS && (is_slight || is_long) => Some(Finding::Chats),
             () if is_silent => Some(Finding::Silent),
-            () => (is_long && self.began.elapsed() >= longest).then_some(Finding::Nothing),
+            () if cause == Cause::Stall => None,
+            () => (is_long && self.began.elapsed() >= STALL).then_some(Finding::Nothing),
         }
     }
 
@@ -206,9 +206,8 @@ impl<'a> LookAhead<'a> {
             look: None,
             looks_again: false,
             suspicion: None,
-            chunks: VecDeque::new(),
+            ahead: ReadAhead::new(client),
             framing: None,
-            memory: ReadAhead::new(client),
         }
     }
 
@@ -224,7 +223,7 @@ impl<'a> LookAhead<'a> {
             || now - self.last_brief_look.unwrap_or(self.last_in_touch) >= BRIEF_STALL;
         if self.due.is_none()
             && may_have_waited
-            && self.memory.bytes() < 2 * CLIENTS_KERNEL_BYTES
+            && self.ahead.bytes_in_memory() < 2 * CLIENTS_KERNEL_BYTES
             && presence.has_backlog(BURST_BYTES)
         {
             self.due = Some(Cause::Burst);
@@ -240,7 +239,8 @@ impl<'a> LookAhead<'a> {
                 || self.last_brief_look.is_some()
                 || presence.has_backlog(LEAST_BACKLOG_BYTES)
             {
-                (self.due, self.look) = (Some(Cause::Stall), None);
+                self.due = Some(Cause::Stall);
+                self.drop_look();
             } else {
                 self.note_touch();
             }
@@ -288,6 +288,9 @@ impl<'a> LookAhead<'a> {
         };
         if self.look.is_some() && self.due == Some(Cause::Stall) {
             return;
+        }
+        if suspicion.finding == Finding::GaveUp {
+            presence.refuse_writes();
         }
         if suspicion.is_over(self.now, presence) {
             self.suspicion = None;
@@ -394,17 +397,25 @@ impl<'a> LookAhead<'a> {
     /// Call when a stopping node has no time for a look.
     pub fn cut_short(&mut self) {
         if let Some(cause) = self.due.filter(|_| !self.is_due()) {
-            self.end_look(cause, Finding::Nothing);
+            self.end_look(cause, Finding::GaveUp);
+        }
+    }
+
+    fn drop_look(&mut self) {
+        if let Some(look) = self.look.take() {
+            self.framing = look.framing;
         }
     }
 
     fn end_look(&mut self, cause: Cause, finding: Finding) {
-        (self.due, self.framing) = (None, self.look.take().and_then(|it| it.framing));
+        self.due = None;
+        self.drop_look();
         if cause == Cause::Burst {
             self.last_brief_look = Some(self.now);
         } else {
             self.note_touch();
             self.looks_again = self.client.is_stranger();
+            self.suspicion.take_if(|_| finding == Finding::GaveUp);
             let suspicion = self.suspicion.get_or_insert(Suspicion::after(finding));
             suspicion.finding = finding;
         }
@@ -426,11 +437,10 @@ impl<'a> LookAhead<'a> {
         let presence = &self.client.presence;
         let look = self.look.get_or_insert_with(|| {
             let mut look = Look::new(round, presence.unread_bytes());
-            look.framing = self.framing.take().filter(|_| !self.chunks.is_empty());
+            look.framing = self.framing.take().filter(|_| !self.ahead.is_empty());
             if look.framing.is_none() {
                 look.framing = Some(Framing::default());
                 look.follow(input);
-                self.chunks.iter().for_each(|it| look.follow(it));
             }
             look
         });
@@ -440,26 +450,35 @@ impl<'a> LookAhead<'a> {
             if look.enough == 0 {
                 return Poll::Ready(Ok(Finding::Floods));
             }
-            let held = self.memory.bytes();
-            let is_needed = cause == Cause::Stall && held < 2 * CLIENTS_KERNEL_BYTES;
-            let has_room = !self.client.is_stranger() && self.memory.has_room(is_needed);
-            if has_room {
-                let mut chunk = ReadBuf::new(&mut chunk);
-                let read = Pin::new(&mut *stream).poll_read(cx, &mut chunk);
-                let chunk = chunk.filled();
-                self.memory.resize(held + chunk.len());
-                if read?.is_ready() {
-                    if chunk.is_empty() {
+            let is_needed =
+                cause == Cause::Stall && self.ahead.bytes_in_memory() < 2 * CLIENTS_KERNEL_BYTES;
+            let is_known = !self.client.is_stranger();
+            let has_memory = is_known && self.ahead.has_memory(is_needed);
+            let may_read = has_memory || (is_known && cause == Cause::Stall);
+            if may_read {
+                let room = match self.ahead.poll_room(cx, has_memory) {
+                    Poll::Ready(Ok(room)) => room,
+                    Poll::Ready(Err(_)) => return Poll::Ready(Ok(Finding::GaveUp)),
+                    Poll::Pending => {
+                        let patience = (look.patience)
+                            .get_or_insert_with(|| Box::pin(sleep(PATIENCE_WITH_THE_FILE)));
+                        return patience.as_mut().poll(cx).map(|()| Ok(Finding::GaveUp));
+                    }
+                };
+                look.patience = None;
+                let mut chunk = ReadBuf::new(&mut chunk[..room]);
+                if Pin::new(&mut *stream).poll_read(cx, &mut chunk)?.is_ready() {
+                    if chunk.filled().is_empty() {
                         break;
                     }
-                    self.chunks.push_back(Bytes::copy_from_slice(chunk));
-                    look.note_read(chunk);
+                    self.ahead.push(chunk.filled());
+                    look.note_read(chunk.filled());
                     continue;
                 }
             }
             if presence.has_backlog(LEAST_BACKLOG_BYTES) {
-                // With room, the connection's turn has ended, and it will be woken for another.
-                return if has_room {
+                // If it may read, the connection's turn has ended, and it will be woken for another.
+                return if may_read {
                     Poll::Pending
                 } else {
                     Poll::Ready(Ok(Finding::Nothing))
@@ -478,7 +497,7 @@ impl<'a> LookAhead<'a> {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.chunks.is_empty()
+        self.ahead.is_empty()
     }
 
     /// Reads what was read ahead, and after that the stream.
@@ -488,20 +507,13 @@ impl<'a> LookAhead<'a> {
         stream: &mut dyn Stream,
         into: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let Some(first) = self.chunks.front_mut() else {
-            let before = into.filled().len();
-            ready!(Pin::new(stream).poll_read(cx, into))?;
-            if let Some(look) = &mut self.look {
-                look.note_read(&into.filled()[before..]);
-            }
-            return Poll::Ready(Ok(()));
-        };
-        let length = first.len().min(into.remaining());
-        into.put_slice(&first[..length]);
-        first.advance(length);
-        self.memory.resize(self.memory.bytes() - length);
-        if self.chunks.pop_front_if(|first| first.is_empty()).is_some() && self.is_empty() {
-            self.chunks = VecDeque::new();
+        if !self.ahead.is_empty() {
+            return self.ahead.poll_read(cx, into);
+        }
+        let before = into.filled().len();
+        ready!(Pin::new(stream).poll_read(cx, into))?;
+        if let Some(look) = &mut self.look {
+            look.note_read(&into.filled()[before..]);
         }
         Poll::Ready(Ok(()))
     }

@@ -79,6 +79,7 @@ fn run_in_cluster(args: &Args, log: &Log, may_pass_on: bool) -> Result<Option<St
     let mut peer_addr = own_address::find(args, sockets.addr())?;
     let listen = |peer_addr: SocketAddr| -> Result<(Listeners, Member)> {
         let listeners = Listeners::bind(args.clients.clone())?;
+        listeners.overflow_into(&args.data_dir);
         let (http_addr, redis_addr) = listeners.advertised(peer_addr.ip());
         let me = Member {
             peer_addr: peer_addr.to_string(),

@@ -500,30 +500,23 @@ fn a_cart_that_is_too_large_for_a_batch_does_not_stop_the_feed() -> Result<()> {
     reader.follow(&mut cluster, NODE, &wanted)
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The add and the removal make one write, so no copy ever has the pen.
-    #[test]
-    #[should_panic = "the checkout comes last"]
-    fn a_cart_that_one_pipeline_fills_and_deletes_is_no_longer_checked_out() {
-        crate::known_issues::run(|| {
-            let mut cluster = one_node(&[])?;
-            let (mut redis, mut reader) = (redis(&cluster)?, Reader::begin(&mut cluster, "")?);
-            let keys = Vec::from_iter((0..20).map(|it| format!("k{it}")));
-            for key in &keys {
-                redis.call(&format!("HSET {key} mug 1"))?;
-                redis.call(&format!("CART.TAKE {key} ID a"))?;
-                redis.pipeline(&[format!("HSET {key} pen 1"), format!("HDEL {key} pen")])?;
-            }
-            let wanted = Value::from_iter(keys.iter().map(|it| (it, json!(["delete", {}]))));
-            reader.follow(&mut cluster, NODE, &wanted)?;
-            let is_sold = |it: &Value| it["checked_out"] == true;
-            assert!(
-                !reader.known.values().any(is_sold),
-                "the checkout comes last"
-            );
-            Ok(())
-        });
+/// As one write, the add and the removal would leave no copy with the pen.
+#[test]
+fn a_cart_that_one_pipeline_fills_and_deletes_is_no_longer_checked_out() -> Result<()> {
+    let mut cluster = one_node(&[])?;
+    let (mut redis, mut reader) = (redis(&cluster)?, Reader::begin(&mut cluster, "")?);
+    let keys = Vec::from_iter((0..20).map(|it| format!("k{it}")));
+    for key in &keys {
+        redis.call(&format!("HSET {key} mug 1"))?;
+        redis.call(&format!("CART.TAKE {key} ID a"))?;
+        redis.pipeline(&[format!("HSET {key} pen 1"), format!("HDEL {key} pen")])?;
     }
+    let wanted = Value::from_iter(keys.iter().map(|it| (it, json!(["delete", {}]))));
+    reader.follow(&mut cluster, NODE, &wanted)?;
+    let is_sold = |it: &Value| it["checked_out"] == true;
+    assert!(
+        !reader.known.values().any(is_sold),
+        "the checkout comes last"
+    );
+    Ok(())
 }

@@ -371,39 +371,68 @@ fn pipelined_http_writes_are_made_however_many_wait_behind_them() -> Result<()> 
     Ok(())
 }
 
+/// Together they have sent more than the node has memory to read ahead.
+#[test]
+fn a_removal_spares_a_later_add_although_its_half_close_is_beyond_the_nodes_memory() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 1,
+        node_args: vec!["--client-buffer-mib=32".into()],
+        ..Spec::new(BINARY)
+    })?;
+    let mut shopper = Redis::connect(cluster.node("west-1").redis_addr)?;
+    shopper.pipeline(&for_each_cart("CART.ADD KEY mug 1 W 3"))?;
+    let connect = |_| redis(&cluster).and_then(|mut it| it.call("PING").map(|_| it));
+    let mut clients = (0..CARTS).map(connect).collect::<Result<Vec<_>>>()?;
+    cluster.pause(NODE)?;
+    let echo = format!("ECHO {}\r\n", "x".repeat(1000));
+    for (client, removal) in clients.iter_mut().zip(for_each_cart("DEL KEY\r\n")) {
+        client.send(removal.as_bytes())?;
+        fill(client.0.get_ref(), echo.as_bytes())?;
+        client.0.get_ref().shutdown(Shutdown::Write)?;
+    }
+    shopper.pipeline(&for_each_cart("CART.ADD KEY mug 50"))?;
+    sleep(PAUSE);
+    cluster.resume(NODE)?;
+    clients.iter_mut().for_each(|it| _ = it.receive());
+    drop(clients);
+    cluster.settle()?;
+    for mugs in shopper.pipeline(&for_each_cart("HGET KEY mug"))? {
+        assert_eq!(mugs.to_string(), "51", "the removal took a later add");
+    }
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
     use crate::known_issues::run;
 
-    /// Together they have sent more than the node has memory to read ahead.
+    /// The thread plays a proxy that has taken all of this, and its client's half close, before the add.
     #[test]
     #[should_panic = "the removal took a later add"]
-    fn a_removal_spares_a_later_add_although_its_half_close_is_beyond_the_nodes_memory() {
+    fn a_removal_spares_a_later_add_however_much_a_proxy_holds_before_its_half_close() {
         run(|| {
-            let mut cluster = Cluster::start(Spec {
-                nodes_per_dc: 1,
-                node_args: vec!["--client-buffer-mib=32".into()],
-                ..Spec::new(BINARY)
-            })?;
+            let mut cluster = three_nodes()?;
             let mut shopper = Redis::connect(cluster.node("west-1").redis_addr)?;
-            shopper.pipeline(&for_each_cart("CART.ADD KEY mug 1 W 3"))?;
-            let connect = |_| redis(&cluster).and_then(|mut it| it.call("PING").map(|_| it));
-            let mut clients = (0..CARTS).map(connect).collect::<Result<Vec<_>>>()?;
-            cluster.pause(NODE)?;
-            let echo = format!("ECHO {}\r\n", "x".repeat(1000));
-            for (client, removal) in clients.iter_mut().zip(for_each_cart("DEL KEY\r\n")) {
-                client.send(removal.as_bytes())?;
-                fill(client.0.get_ref(), echo.as_bytes())?;
-                client.0.get_ref().shutdown(Shutdown::Write)?;
-            }
-            shopper.pipeline(&for_each_cart("CART.ADD KEY mug 50"))?;
-            sleep(PAUSE);
-            cluster.resume(NODE)?;
-            clients.iter_mut().for_each(|it| _ = it.receive());
-            drop(clients);
-            cluster.settle()?;
-            for mugs in shopper.pipeline(&for_each_cart("HGET KEY mug"))? {
-                assert_eq!(mugs.to_string(), "51", "the removal took a later add");
+            // A read just after a pause may be degraded, and miss the add.
+            for key in 0..5 {
+                shopper.call(&format!("CART.ADD {key} mug 1 W 3"))?;
+                let mut client = redis(&cluster)?;
+                client.call("PING")?;
+                cluster.pause(NODE)?;
+                let mut proxy = client.0.get_ref().try_clone()?;
+                let echoes = format!("ECHO {}\r\n", "x".repeat(1000)).repeat(60_000);
+                let sending = std::thread::spawn(move || {
+                    proxy.write_all(format!("DEL {key}\r\n{echoes}").as_bytes())?;
+                    proxy.shutdown(Shutdown::Write)
+                });
+                shopper.call(&format!("CART.ADD {key} mug 50"))?;
+                sleep(PAUSE);
+                cluster.resume(NODE)?;
+                _ = std::io::copy(&mut client.0, &mut std::io::sink());
+                _ = sending.join();
+                cluster.settle()?;
+                let mugs = shopper.say(&format!("HGET {key} mug"))?;
+                assert_eq!(mugs, "51", "the removal took a later add");
             }
             Ok(())
         });

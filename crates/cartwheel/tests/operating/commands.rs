@@ -278,7 +278,16 @@ fn a_change_to_the_ring_is_previewed_exactly_and_watched_until_the_data_has_move
 
 #[test]
 fn a_removal_waits_for_a_silent_node_that_is_to_get_partitions() -> Result<()> {
-    let mut cluster = Cluster::start(spec(3))?;
+    a_removal_waits_for_its_silent_gainer(3)
+}
+
+#[test]
+fn a_removal_waits_although_the_whole_data_center_is_silent() -> Result<()> {
+    a_removal_waits_for_its_silent_gainer(2)
+}
+
+fn a_removal_waits_for_its_silent_gainer(nodes_per_dc: usize) -> Result<()> {
+    let mut cluster = Cluster::start(spec(nodes_per_dc))?;
     cluster.kill_all(&["west-1", "west-2"])?;
     let mut command = cartwheel(&cluster, "remove west-2 --yes");
     let mut removal = command.stderr(Stdio::piped()).spawn()?;

@@ -40,7 +40,7 @@ impl Suspicion {
 
     /// Whether the client has yet to be sent anything that it could acknowledge.
     pub fn needs_a_byte(&self) -> bool {
-        self.first_sent.is_none()
+        self.first_sent.is_none() && self.finding != Finding::GaveUp
     }
 
     pub fn note_reply(&mut self) {
@@ -50,6 +50,9 @@ impl Suspicion {
     pub fn is_over(&self, now: Instant, presence: &Presence) -> bool {
         let has_more = matches!(self.finding, Finding::Floods | Finding::Nothing);
         let is_heard = match presence.outflow() {
+            _ if self.finding == Finding::GaveUp => {
+                (self.first_sent).is_some_and(|it| now - it >= TIME_FOR_A_RESET)
+            }
             Outflow::Acknowledged => {
                 (self.first_sent).is_some_and(|it| !has_more || now - it >= TIME_FOR_A_RESET)
             }
@@ -67,7 +70,9 @@ impl Suspicion {
 
     /// Call in each round that leaves a write waiting.
     pub fn wake_for_next_review(&mut self, cx: &mut Context) {
-        if self.first_sent.is_some() {
+        if self.finding == Finding::GaveUp {
+            cx.waker().wake_by_ref();
+        } else if self.first_sent.is_some() {
             let since = self.wait.take().map_or_else(Instant::now, |it| it.0);
             let (_, next) = self.wait.insert((since, Box::pin(sleep(LOOK_EVERY))));
             if next.poll_unpin(cx).is_ready() {

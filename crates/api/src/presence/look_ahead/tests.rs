@@ -205,3 +205,29 @@ async fn a_look_with_no_memory_ends_only_with_an_acknowledgement_and_time_for_a_
     connection.wake_at(STALL);
     assert!(connection.look_ahead.suspicion.is_none());
 }
+
+/// No folder has been given for the file.
+#[tokio::test]
+async fn a_look_that_has_nowhere_to_read_to_gives_up() {
+    let slot = accept(&limits(), false);
+    let mut others = ReadAhead::new(&slot.client);
+    while others.has_memory(true) {
+        others.push(&[0; 1 << 20]);
+    }
+    let mut connection = Connection::new(&slot.client, Rest::NotReading);
+    connection.fill();
+    assert!(connection.wake_at(STALL));
+    connection.look().await;
+    let suspicion = connection.look_ahead.suspicion.as_ref();
+    assert!(suspicion.is_some_and(|it| it.finding == Finding::GaveUp && !it.needs_a_byte()));
+}
+
+#[tokio::test]
+async fn a_thorough_look_lasts_for_as_long_as_a_backlog_trickles_in() {
+    let mut look = Look::new(ROUND, 0);
+    look.began -= 40 * STALL;
+    for _ in 0..200 {
+        look.note_read(&[0; 1448]);
+        assert!(look.end_round(Cause::Stall, false).is_none());
+    }
+}
