@@ -156,6 +156,13 @@ impl Span {
         }
     }
 
+    /// The dots between this span and a `later` one of its lane, if there are any.
+    #[inline]
+    pub(crate) fn gap_until(self, later: Self) -> Option<Self> {
+        let (lane, start, end) = (self.lane, self.end, later.start);
+        (lane == later.lane && start < end).then_some(Self { lane, start, end })
+    }
+
     pub fn dots(self) -> impl Iterator<Item = Dot> {
         (self.start..self.end).map(move |counter| Dot {
             lane: self.lane,

@@ -162,6 +162,10 @@ counters! {
     retries_recognised,
     /// Times that this node changed a row so that attempts with different dots count once, however many it found together
     twins_aliased,
+    /// Writes, or convoys of them, that this node sent to another owner for their dots, because their cart kept gaining twins
+    writes_referred,
+    /// Receipts that edits brought across a cut, and that this node saved under dots of its own
+    receipts_copied,
     /// Receipts of writes with idempotency keys that came with the rows which this node fetched
     receipts_fetched,
     /// Receipts that this node moved between the copies of busy carts, while their readers waited
@@ -174,6 +178,8 @@ counters! {
     declined_malformed,
     /// Rows asked for because a copy had too many gaps or burials
     backfills,
+    /// Times that this owner had no room for the writes which a fallback with such a copy was yet to ask for
+    arrears_dropped,
     /// Rows let go after every owner had them on disk
     rows_released,
     /// Bytes of the rows sent in handoff

@@ -129,7 +129,7 @@ message_kinds! {
         Body::Serve(Item::Quorums(_)) => Quorums: "quorums",
         Body::Serve(Item::HandOver(..) | Item::AreAddsAnswered(..) | Item::ShowState) => HandOver: "hand over",
         Body::Serve(Item::HandedOver(_) | Item::AddsAnswered(..)) => HandedOver: "handed over",
-        Body::Serve(Item::Reply(_, Reply::Again(_) | Reply::NotTheKeeper | Reply::Large(_) | Reply::Moved(_) | Reply::TooLate | Reply::Copy(CopyNews::Moved(_) | CopyNews::TooLate) | Reply::Word(Word { news: CopyNews::Moved(_) | CopyNews::TooLate, .. }))) => Again: "again",
+        Body::Serve(Item::Reply(_, Reply::Again(_) | Reply::NotTheKeeper | Reply::Large(_) | Reply::Referred(_) | Reply::Moved(_) | Reply::TooLate | Reply::Copy(CopyNews::Moved(_) | CopyNews::TooLate) | Reply::Word(Word { news: CopyNews::Moved(_) | CopyNews::TooLate, .. }))) => Again: "again",
         Body::Serve(Item::Request(_, Request::Sift { .. }) | Item::Found(..) | Item::Earlier(..)) => Sift: "sift",
         Body::Serve(Item::Reply(_, Reply::Sifted(_))) => Sifted: "sifted",
         Body::Serve(Item::Free(..)) => Free: "free",

@@ -90,6 +90,7 @@ impl Writing {
                 large.wait(local, bytes, write);
                 return progress;
             }
+            serve::Reply::Referred(other) => self.errand.refer(&local.turn(), (home, tag), other),
             serve::Reply::Offer(_) | serve::Reply::Large(_) if self.save.is_some() => {}
             serve::Reply::Done(done) if self.save.is_some() => {
                 (self.errand).end(&mut local.peers, Some((home, tag)), true);
@@ -165,6 +166,8 @@ impl Writing {
         let waiting = || riders.iter().filter(|writer| writer.needs_dots());
         if waiting().next().is_some() {
             let level = local.settings.level;
+            let may_be_referred =
+                level >= Level::V14 && only.is_none() && claim.is_none() && !self.errand.has_left();
             let ask = || Number {
                 claim,
                 key: route.key.clone(),
@@ -174,6 +177,7 @@ impl Writing {
                     only_if_ordinary: level >= Level::V14
                         && only.is_none()
                         && riders.iter().all(Writer::may_wait_for_room),
+                    may_be_referred,
                 },
                 w: route.w,
             };

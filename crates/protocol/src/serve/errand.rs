@@ -14,6 +14,8 @@
 //! A write that takes turns can do so only at the key's [keeper](super::keepers), normally its owner in this data center. So it goes there before
 //! all these, and stays unless that has been late for [`TURNS_PATIENCE`]. It also waits while turns [pass to another](super::keepers).
 //!
+//! A home may [refer](super::home) a write to another owner for its dots. It is still sent the delta.
+//!
 //! Only the offer that was last asked for is taken, so two runs from one memory snapshot take the same. The delta is then
 //! the same at every home, and whichever saves it first will do.
 
@@ -51,6 +53,7 @@ pub(crate) struct Errand {
     visits: SmallVec<[Visit; 2]>,
     /// The home whose offer was taken, and its tag.
     taken: Option<(NodeId, Tag)>,
+    referral: Option<Referral>,
     /// Where it was saved before, if it is going round again.
     last_home: Option<NodeId>,
     /// The same, until another keeper has been told that the write is no new one.
@@ -70,6 +73,12 @@ pub(crate) struct Errand {
     /// When a change of keepers first kept it waiting, and when it was last turned back.
     put_off: Option<[Time; 2]>,
     has_lost_turn: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Referral {
+    from: NodeId,
+    to: NodeId,
 }
 
 /// One request to one home.
@@ -121,6 +130,7 @@ impl Errand {
             w,
             visits: SmallVec::new(),
             taken: None,
+            referral: None,
             last_home,
             turn_had_at: last_home,
             began: since,
@@ -198,7 +208,22 @@ impl Errand {
     }
 
     fn issuer(&self) -> Option<NodeId> {
-        self.taken.map(|(home, _)| home).or(self.last_home)
+        let stands_for =
+            |home| (self.referral.filter(|it| it.to == home)).map_or(home, |it| it.from);
+        self.taken
+            .map(|(home, _)| stands_for(home))
+            .or(self.last_home)
+    }
+
+    /// A home has given no dots, and has forgotten the request.
+    pub fn refer(&mut self, turn: &Turn, (from, tag): (NodeId, Tag), to: NodeId) {
+        if self.is_only_with(from, tag) && self.taken.is_none() {
+            self.visits.pop();
+            let is_an_owner = turn.view.ring().owners(self.partition).contains(&to);
+            self.referral = is_an_owner.then_some(Referral { from, to });
+        } else {
+            self.turned_down(from, tag);
+        }
     }
 
     fn start_anew(&mut self, peers: &mut Peers) {
@@ -246,7 +271,10 @@ impl Errand {
         if turn.peers.is_list_growing() && !self.has_left {
             return self.began = turn.now;
         }
-        let home = match only {
+        let referred = self.referral.map(|it| it.to).filter(|it| {
+            self.visits.is_empty() && turn.peers.standing(*it, Duty::Numbering) == Standing::Prompt
+        });
+        let home = match only.or(referred) {
             Some(only) => self.visit_to(turn.peers, only).is_none().then_some(only),
             None => (self.next_home(turn, bytes, Duty::Numbering))
                 .filter(|it| self.is_worth_asking(turn, *it)),
@@ -417,7 +445,8 @@ impl Errand {
             return;
         }
         if let Some(left) = self.visits.last().filter(|it| it.home != home) {
-            turn.counters.homes_left += 1;
+            let is_as_referred = is_save && self.referral.is_some_and(|it| it.from == home);
+            turn.counters.homes_left += u64::from(!is_as_referred);
             // A home that is paused then numbers nothing when it wakes.
             if !is_save && left.life == turn.peers.life(left.home) {
                 (turn.peers).send_behind(

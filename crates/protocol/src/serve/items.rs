@@ -220,6 +220,8 @@ pub(crate) enum Reply {
     /// The home's row has so many bytes, and it has given [no dots](Options::only_if_ordinary). Since level 14.
     Large(usize),
     Fenced(Acknowledgement),
+    /// "Ask [this owner](Options::may_be_referred) for the dots, and send me the delta." Since level 14.
+    Referred(NodeId),
 }
 
 /// How a write ended, as a home that offered it dots is told.
@@ -262,6 +264,8 @@ pub(crate) struct Options {
     pub with_dead: bool,
     /// The entry has no room for a large row, and is to be told if this is [one](Reply::Large). Since level 14.
     pub only_if_ordinary: bool,
+    /// It has been to no other home, and may be [sent to one](Reply::Referred). Since level 14.
+    pub may_be_referred: bool,
 }
 
 impl From<u8> for Options {
@@ -269,13 +273,16 @@ impl From<u8> for Options {
         Self {
             with_dead: flags & 1 != 0,
             only_if_ordinary: flags & 2 != 0,
+            may_be_referred: flags & 4 != 0,
         }
     }
 }
 
 impl From<Options> for u8 {
     fn from(it: Options) -> Self {
-        Self::from(it.with_dead) | Self::from(it.only_if_ordinary) << 1
+        Self::from(it.with_dead)
+            | Self::from(it.only_if_ordinary) << 1
+            | Self::from(it.may_be_referred) << 2
     }
 }
 

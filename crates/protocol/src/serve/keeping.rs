@@ -143,7 +143,10 @@ impl Turn<'_> {
         {
             let attested = row.attested_burials(least);
             let is_settled = !attested.is_empty() && self.keep_bare(key, &attested).is_ok();
-            self.counters.burials_settled += u64::from(is_settled);
+            if is_settled {
+                self.counters.burials_settled += 1;
+                self.peers.arrears.note_settled(key, &attested);
+            }
         }
     }
 

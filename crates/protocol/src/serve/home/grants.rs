@@ -67,6 +67,17 @@ impl Known {
         })
     }
 
+    pub fn row(&self) -> Option<&Row> {
+        self.row.as_deref()
+    }
+
+    /// Takes an earlier attempt's receipt from `find` for each write that has none.
+    pub fn add_attempts(&mut self, writes: &[Wanted], find: impl Fn(&Wanted) -> Option<Receipt>) {
+        for (write, receipts) in writes.iter().zip(&mut self.records) {
+            receipts.extend(receipts.is_empty().then(|| find(write)).flatten());
+        }
+    }
+
     /// Only an issuer that has never been shown a row may go by this.
     pub fn nothing(number: &Number) -> Self {
         Self {
@@ -149,6 +160,7 @@ pub(super) fn grant(
         let mut numbered = Numbered {
             first: None,
             unkeyed: SmallVec::new(),
+            keyed: Vec::new(),
             growth,
         };
         let mut grants = Vec::<Grant>::with_capacity(writes.len());
@@ -170,10 +182,15 @@ pub(super) fn grant(
                         let lines = write.needs.iter().map(line);
                         (numbered.unkeyed).extend(allocation.spans.iter().copied().zip(lines));
                     }
-                    Grant::Dots(
-                        allocation,
-                        takes_receipt(write).then(|| receipts.next()).flatten(),
-                    )
+                    let receipt = takes_receipt(write).then(|| receipts.next()).flatten();
+                    if let Some((request, dot)) = write.request.zip(receipt) {
+                        numbered.keyed.push(Receipt {
+                            dot,
+                            request,
+                            allocation: allocation.clone(),
+                        });
+                    }
+                    Grant::Dots(allocation, receipt)
                 }
                 Source::Recorded(Receipt {
                     dot, allocation, ..

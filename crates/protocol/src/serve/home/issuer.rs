@@ -115,6 +115,36 @@ impl Issuer {
         Some(span)
     }
 
+    /// The dots of some [copies](super::copying) of receipts.
+    pub fn issue_copies(
+        &mut self,
+        partition: Partition,
+        key: &Key,
+        row: &Row,
+        count: u64,
+        rng: &mut fastrand::Rng,
+    ) -> Option<Span> {
+        (count > 0).then(|| self.prepare(partition, key, rng))?;
+        self.issue_receipts(key, row, count)
+    }
+
+    /// The actor for a key, and its outstanding dots.
+    fn prepare(
+        &mut self,
+        partition: Partition,
+        key: &Key,
+        rng: &mut fastrand::Rng,
+    ) -> (Actor, &mut Row) {
+        let in_use = self.actors.entry(partition).or_insert_with(|| {
+            let fresh = InUse::draw(rng);
+            self.drawn = Some(fresh.actor);
+            fresh
+        });
+        let (_, outstanding) =
+            (self.outstanding.entry(key.clone())).or_insert((partition, Row::default()));
+        (in_use.actor, outstanding)
+    }
+
     /// The dots of a removal's trace.
     pub fn issue_trace(
         &mut self,
@@ -123,15 +153,7 @@ impl Issuer {
         row: &Row,
         rng: &mut fastrand::Rng,
     ) -> Trace {
-        let actor = (self.actors.entry(partition))
-            .or_insert_with(|| {
-                let fresh = InUse::draw(rng);
-                self.drawn = Some(fresh.actor);
-                fresh
-            })
-            .actor;
-        let (_, outstanding) =
-            (self.outstanding.entry(key.clone())).or_insert((partition, Row::default()));
+        let (actor, outstanding) = self.prepare(partition, key, rng);
         let trace = row.next_trace(actor).max(outstanding.next_trace(actor));
         *outstanding = outstanding.merge(&Row::killing([trace.ending(row, true)]));
         trace

@@ -2,12 +2,15 @@
 
 mod attesting;
 mod copies;
+mod copying;
 mod grants;
 mod handing;
 mod issuer;
+mod leftovers;
 mod lessees;
 mod numbering;
 mod offers;
+mod referrals;
 mod saving;
 mod seconding;
 mod sequels;

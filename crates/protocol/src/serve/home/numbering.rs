@@ -4,7 +4,7 @@
 //! and share the next. So a witness that stalls leaves few dots unused, and a busy home does less for each write.
 //!
 //! A delta that is to get a trace waits for a step likewise, before it takes its turn. Its trace is then from that witness's series.
-//! If it has had to wait for its turn, it takes [another](super::turns) then.
+//! If it has had to wait for its turn, it takes [another](super::turns) then. So does a delta that is to get [copies](super::copying) of receipts.
 
 use std::time::Duration;
 
@@ -13,13 +13,16 @@ use cartwheel_channel::Fate;
 use cartwheel_disk::Urgency;
 use cartwheel_ring::{Key, NodeId, Partition};
 
+use super::copying;
 use super::grants::{self, Applicant, Known};
 use super::issuer::Issuer;
-use super::offers::{Asker, Offers};
+use super::leftovers::Leftovers;
+use super::offers::{Asker, Offers, Unused};
+use super::referrals::Referrals;
 use super::witnesses::{Choice, Step, Witnesses};
 use super::write::takes_a_trace;
 use crate::serve::route::Route;
-use crate::serve::{Number, Offer, Outcome, Reply, Save, Tag, Turn, Wake};
+use crate::serve::{Number, Offer, Outcome, Reply, Save, SharedDelta, Tag, Turn, Wake};
 use crate::store::{Hold, ORDINARY_ROW_BYTES, StoreUnavailable};
 use crate::timing::serve::PROBE_PAUSE;
 use crate::{Map, Time};
@@ -32,6 +35,8 @@ pub(in crate::serve) struct Numbering {
     asks: Map<Asker, Ask>,
     /// The deltas that wait for a step, and those that have just had one.
     removals: Map<Asker, Removal>,
+    /// What some of those are to be, if their present step is acknowledged.
+    copied: Map<Asker, SharedDelta>,
     witnessed: Vec<(Asker, Removal)>,
     /// Whose series the traces are from. With none, each has an actor of its own.
     last_witness: Option<NodeId>,
@@ -52,6 +57,8 @@ pub(in crate::serve) struct Numbering {
     woke: Option<(Time, Duration)>,
     witnesses: Witnesses,
     offers: Offers,
+    leftovers: Leftovers,
+    referrals: Referrals,
     wake: Wake,
 }
 
@@ -87,9 +94,9 @@ impl Numbering {
         removal: Removal,
     ) -> Option<Removal> {
         let has_waited = removal.bound == Bound::Replicas;
-        if (entry == turn.me && !has_waited && self.offers.has_new_dots(asker))
-            || !takes_a_trace(turn, &removal.save)
-        {
+        let needs_no_step = (entry == turn.me && !has_waited && self.offers.has_new_dots(asker))
+            || !takes_a_trace(turn, &removal.save);
+        if needs_no_step && (has_waited || !self.is_to_copy(turn, &removal)) {
             return Some(removal);
         }
         if entry != turn.me && self.waiting() >= MAX_WAITING {
@@ -101,6 +108,11 @@ impl Numbering {
             self.ready.push(asker);
         }
         None
+    }
+
+    /// No write waits for a witness just for that, if the last is in trouble.
+    fn is_to_copy(&self, turn: &mut Turn, removal: &Removal) -> bool {
+        !self.is_blocked && copying::has_strays(turn, &removal.save.delta)
     }
 
     /// The deltas that may now take their turns.
@@ -159,6 +171,7 @@ impl Numbering {
     pub fn close(&mut self, turn: &mut Turn, entry: NodeId, tag: Tag, outcome: Outcome) {
         self.asks.remove(&(entry, tag));
         self.removals.remove(&(entry, tag));
+        self.copied.remove(&(entry, tag));
         match outcome {
             Outcome::Withdrawn => self.offers.withdraw((entry, tag)),
             _ => (self.closed).extend(self.offers.close(turn.peers, (entry, tag), outcome)),
@@ -285,6 +298,9 @@ impl Numbering {
         let removals = askers.extract_if(.., |it| self.removals.contains_key(it));
         let (mut at_once, mut stepping): (Vec<_>, Vec<_>) =
             removals.map(|it| (it, None)).partition(|_| is_alone);
+        for (asker, _) in at_once.iter().chain(&stepping) {
+            self.copy_receipts(turn, *asker, witness);
+        }
         let mut step =
             (witness.filter(|_| !stepping.is_empty())).map(|it| Step::take(turn.peers, it));
         let asks = askers.iter().filter_map(|it| self.asks.get(it));
@@ -329,6 +345,20 @@ impl Numbering {
         }
     }
 
+    fn copy_receipts(&mut self, turn: &mut Turn, asker: Asker, witness: Option<NodeId>) {
+        self.copied.remove(&asker);
+        let Removal { save, bound, .. } = &self.removals[&asker];
+        if let Some(witness) = witness.filter(|_| *bound != Bound::Replicas)
+            && copying::has_strays(turn, &save.delta)
+        {
+            let issuer = &mut self.witnesses.series(turn, witness).issuer;
+            turn.counters.actors_retired += issuer.make_room();
+            let delta = copying::with_copies(turn, issuer, &save.delta);
+            self.copied.extend(delta.map(|it| (asker, it)));
+            grants::list_new_actor(turn, issuer);
+        }
+    }
+
     /// `None` if the request has to wait, or has been turned down or back.
     fn look_up(&mut self, turn: &mut Turn, asker: Asker) -> Option<Known> {
         let Ask { number, hold } = self.asks.get_mut(&asker)?;
@@ -352,7 +382,15 @@ impl Numbering {
             }
         };
         match turn.attempt(hold, look) {
-            Ok(Ok(known)) => return Some(known),
+            Ok(Ok(mut known)) => {
+                let Some(other) = self.referrals.consider(turn, number, &mut known) else {
+                    return Some(known);
+                };
+                self.asks.remove(&asker);
+                turn.counters.writes_referred += 1;
+                turn.peers.reply(asker.0, asker.1, Reply::Referred(other));
+                return None;
+            }
             Ok(Err(bytes)) => {
                 self.asks.remove(&asker);
                 turn.peers.reply(asker.0, asker.1, Reply::Large(bytes));
@@ -374,9 +412,14 @@ impl Numbering {
 
     fn offer(&mut self, turn: &mut Turn, asker @ (entry, tag): Asker, offer: Option<Offer>) {
         let Some(offer) = offer else {
-            return self.witnessed.extend(self.removals.remove_entry(&asker));
+            let mut removal = self.removals.remove_entry(&asker);
+            if let Some(((_, removal), delta)) = removal.as_mut().zip(self.copied.remove(&asker)) {
+                removal.save.delta = delta;
+            }
+            return self.witnessed.extend(removal);
         };
-        if self.asks.remove(&asker).is_some() {
+        if let Some(Ask { number, .. }) = self.asks.remove(&asker) {
+            self.referrals.note_offer(turn.now, &number, &offer);
             cartwheel_ring::tighten(&mut self.asks);
             turn.counters.allocations += u64::from(entry != turn.me);
             turn.peers.reply(entry, tag, Reply::Offer(offer));
@@ -392,13 +435,19 @@ impl Numbering {
     /// Buries unused dots, and lets the issuers forget those that rows now show. Failing at either leaves a gap, or an entry
     /// in a table, and nothing worse.
     fn tidy(&mut self, turn: &mut Turn) {
-        for (key, dots) in self.offers.take_unused(turn.peers) {
-            let is_buried = turn.takes_rows() && turn.keep_bare(&key, &Row::voiding(dots)).is_ok();
+        for (key, Unused { unkeyed, keyed }) in self.offers.take_unused(turn.peers) {
+            let is_buried = !unkeyed.is_empty()
+                && turn.takes_rows()
+                && turn.keep_bare(&key, &Row::voiding(unkeyed)).is_ok();
             turn.counters.allocations_voided += u64::from(is_buried);
+            if !keyed.is_empty() {
+                turn.counters.offers_forgotten += self.leftovers.add(turn.now, key.clone(), keyed);
+            }
             self.closed.push(key);
         }
         self.closed.dedup();
         for key in self.closed.drain(..) {
+            self.leftovers.review(turn, &key);
             if turn.partitions.of(turn.partition_of(&key)).is_owner {
                 let issuers = self.witnesses.series.iter_mut().map(|it| &mut it.issuer);
                 for issuer in issuers.filter(|it| it.has_outstanding(&key)) {

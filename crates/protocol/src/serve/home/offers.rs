@@ -5,7 +5,8 @@
 //!
 //! 1. A witness has acknowledged them. Otherwise a lost past may have given them to another write.
 //! 2. Their write is saved under other dots. A lost past may have saved it under these.
-//! 3. It has no idempotency key. The lost past's copy would be its twin, and twins die together.
+//! 3. It has no idempotency key. The lost past's copy would be its twin, and twins die together. Such dots are
+//!    [left over](super::leftovers) instead.
 
 use cartwheel_causal::{Field, Row, Span};
 use cartwheel_channel::Fate;
@@ -13,6 +14,7 @@ use cartwheel_ring::{Key, NodeId, tighten};
 use smallvec::SmallVec;
 
 use super::witnesses::Step;
+use crate::idempotency::Receipt;
 use crate::serve::{Outcome, Peers, Tag};
 use crate::timing::serve::OFFER_LIFE;
 use crate::{Map, Time};
@@ -38,8 +40,17 @@ pub(super) struct Numbered {
     pub first: Option<Span>,
     /// The new dots of its writes that have no idempotency key.
     pub unkeyed: Spans,
+    /// The receipts of the others.
+    pub keyed: Vec<Receipt>,
     /// The most that it can add to its cart.
     pub growth: usize,
+}
+
+/// What no write has taken of one key's offers.
+#[derive(Default)]
+pub(super) struct Unused {
+    pub unkeyed: Spans,
+    pub keyed: Vec<Receipt>,
 }
 
 struct Open {
@@ -61,7 +72,7 @@ pub(super) struct Offers {
     open: Map<Asker, Open>,
     promised: Map<Key, Promised>,
     /// The dots that are to be declared dead, by the step that they wait for.
-    unused: Vec<(Option<Step>, Map<Key, Spans>)>,
+    unused: Vec<(Option<Step>, Map<Key, Unused>)>,
 }
 
 impl Offers {
@@ -146,7 +157,7 @@ impl Offers {
         }
         for (numbered, step) in numberings
             .into_iter()
-            .filter(|(it, _)| !it.unkeyed.is_empty())
+            .filter(|(it, _)| !(it.unkeyed.is_empty() && it.keyed.is_empty()))
         {
             let step = step.filter(|it| it.fate(peers) != Fate::Acknowledged);
             if self.unused.iter().all(|(it, _)| *it != step)
@@ -155,16 +166,16 @@ impl Offers {
                 self.unused.push((step, Map::default()));
             }
             if let Some((_, dots)) = self.unused.iter_mut().find(|(it, _)| *it == step) {
-                dots.entry(key.clone())
-                    .or_default()
-                    .extend(numbered.unkeyed);
+                let unused = dots.entry(key.clone()).or_default();
+                unused.unkeyed.extend(numbered.unkeyed);
+                unused.keyed.extend(numbered.keyed);
             }
         }
         Some(key)
     }
 
     /// The dots that no write will ever have, and that may now be declared dead.
-    pub fn take_unused(&mut self, peers: &Peers) -> Vec<(Key, Spans)> {
+    pub fn take_unused(&mut self, peers: &Peers) -> Vec<(Key, Unused)> {
         let mut dead = Vec::new();
         self.unused.retain_mut(|(step, dots)| {
             let fate = step.map_or(Fate::Acknowledged, |it| it.fate(peers));

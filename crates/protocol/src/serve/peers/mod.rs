@@ -3,6 +3,7 @@
 //! The channel says whether a peer answers. This adds whether it does its work, and what its last [`State`] said. A node
 //! is its own peer too, and what it sends to itself stays in memory.
 
+mod arrears;
 mod blocked;
 mod debts;
 pub(super) mod failed_holders;
@@ -55,6 +56,7 @@ pub(crate) struct Peers {
     companies: Companies,
     quorums: KnownQuorums,
     pub keepers: super::Keepers,
+    pub arrears: arrears::Arrears,
     pub pushed: super::Pushed,
     pub patches: super::read::patching::Patches,
     following: Following,
@@ -206,6 +208,7 @@ impl Peers {
             companies: Companies::default(),
             quorums: KnownQuorums::default(),
             keepers: Default::default(),
+            arrears: Default::default(),
             pushed: Default::default(),
             patches: Default::default(),
             following: Following::default(),
@@ -1010,6 +1013,7 @@ impl Peers {
     /// Judges the peers that owe replies. It takes no time for the others.
     pub fn tick(&mut self) {
         self.prompt_members = None;
+        self.arrears.tick(self.now);
         self.pushed.tick(self.now);
         self.patches.tick(self.now);
         self.end_warm_up();

@@ -5,7 +5,6 @@ use cartwheel_ring::{NodeId, Partition};
 use smallvec::SmallVec;
 
 use super::Replica;
-use crate::expiry;
 use crate::serve::holdings::Holdings;
 use crate::serve::shipping::Load;
 use crate::serve::{
@@ -14,10 +13,7 @@ use crate::serve::{
 };
 use crate::steps::Steps;
 use crate::store::StoreUnavailable;
-
-/// A copy with more gaps than writes in flight explain is missing a share of a hot key's writes, as a stand-in's
-/// does, and each gap costs it a run. Burials likewise wait for dots that an owner has.
-const MAX_GAPS: usize = 24;
+use crate::{expiry, mending};
 
 /// Loads that have been merged, and for which one word will do.
 struct Merged {
@@ -59,6 +55,9 @@ impl Replica {
                     return false;
                 }
             };
+            if from != turn.me {
+                turn.counters.arrears_dropped += turn.peers.arrears.note_write(&load.delta);
+            }
             let holding = match terms.keeping {
                 Keeping::Holding { backer, spread } => {
                     let row = turn.store.id_of(&load.delta.parcel.key);
@@ -187,9 +186,7 @@ impl Replica {
         let merged = merged.row;
         turn.note_write_for_leases(partition, parcel);
         turn.counters.hints_stored += u64::from(is_hint);
-        if (merged.run_count() > MAX_GAPS && merged.gaps() > MAX_GAPS)
-            || merged.burial_count() > MAX_GAPS
-        {
+        if mending::is_ragged(&merged) {
             self.ragged_keys.push(key.clone());
         }
         if !is_hint {
