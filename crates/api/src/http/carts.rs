@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Request, State};
+use axum::http::HeaderValue;
+use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
@@ -176,15 +178,20 @@ impl<'a> Cart<'a> {
             details: BTreeMap::new(),
             concurrent_details: BTreeMap::new(),
             strings: strings(row),
-            set: collections::set(row),
-            sorted_set: collections::sorted_set(row),
-            list: collections::list(row),
+            set: Vec::new(),
+            sorted_set: Vec::new(),
+            list: Vec::new(),
             binary_fields: Vec::new(),
             expires_at: now.expiry_of(Deadline::of(row)),
             context: String::new(),
             degraded,
             unheard: 0,
         };
+        if row.last_field().is_some() {
+            cart.set = collections::set(row);
+            cart.sorted_set = collections::sorted_set(row);
+            cart.list = collections::list(row);
+        }
         for line in row.lines() {
             if !fields::is_item(line.field) {
                 cart.show_details(&line);
@@ -312,7 +319,10 @@ pub async fn read_cart(
     let found = reservation
         .read(store, query.read(&store.checker, key.clone())?)
         .await?;
-    Ok(Json(Cart::new(store, &key, &found)).into_response())
+    let mut body = Vec::new();
+    Cart::write(store, &key, &found, &mut body);
+    let json = HeaderValue::from_static("application/json");
+    Ok(([(CONTENT_TYPE, json)], body).into_response())
 }
 
 /// Change a cart

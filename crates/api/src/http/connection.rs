@@ -1,6 +1,7 @@
-//! One HTTP connection, served by hyper within the limits.
+//! One HTTP connection, whose requests hyper serves within the limits unless they are [plain](fast_path).
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use tower_service::Service;
 
 use super::body::{body_limit, read_body};
 use super::guard::{Caller, check_host};
+use super::handover::Handover;
 use super::hearing::Hearing;
 use super::{Problem, Reservation, fast_path, modifiers, problem};
 use crate::auth::{Access, Proof};
@@ -60,29 +62,50 @@ async fn serve_requests(
     client: &Arc<Client>,
     stop: &Stop,
 ) {
-    if let Ok(Some(unread)) = fast_path::serve_connection(stream, shared, client, stop).await {
-        let stream = Watched {
-            unread: unread.into(),
-            stream,
-            client,
-            head_bytes: 0,
-            long_head: LongHead::No,
-        };
-        // Boxed, so that connections which never need it stay small.
-        Box::pin(serve_with_hyper(stream, router, shared, stop)).await;
+    let mut unread = Vec::new();
+    while let Ok(Some(input)) =
+        fast_path::serve_connection(stream, unread, shared, client, stop).await
+    {
+        // Boxed, so that connections stay small while they do without it.
+        match Box::pin(serve_with_hyper(
+            stream, input, &router, shared, client, stop,
+        ))
+        .await
+        {
+            Some(rest) => unread = rest,
+            None => return,
+        }
     }
 }
 
-async fn serve_with_hyper(stream: Watched<'_>, router: Router, shared: &Shared, stop: &Stop) {
-    let client = stream.client;
+/// Answers the request that `input` begins, and any that hyper has read whole with it. Gives what has been read of later
+/// ones, or nothing if the connection is over.
+async fn serve_with_hyper(
+    stream: &mut dyn Stream,
+    input: Vec<u8>,
+    router: &Router,
+    shared: &Shared,
+    client: &Arc<Client>,
+    stop: &Stop,
+) -> Option<Vec<u8>> {
+    let handover = &Handover::default();
+    let stream = Watched {
+        unread: input.into(),
+        stream,
+        client,
+        handover,
+        head_bytes: 0,
+        long_head: LongHead::No,
+    };
     // hyper does not say what it holds: a buffer that it never shrinks, and a small body or response.
     client.count_buffers(ALLOWANCE_BYTES);
     let service = service_fn(|request| {
-        let router = router.clone();
+        handover.note_busy();
         async move {
             client.timer.set(WaitingOn::Node);
-            let response = respond(shared, client, router, request).await;
+            let response = respond(shared, client, router.clone(), request).await;
             client.timer.set(WaitingOn::Client);
+            handover.note_answer();
             Ok::<_, Infallible>(response)
         }
     });
@@ -92,20 +115,29 @@ async fn serve_with_hyper(stream: Watched<'_>, router: Router, shared: &Shared, 
         .max_buf_size(MAX_HEAD_BYTES)
         .half_close(true)
         .writev(true);
-    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+    let mut connection = builder.serve_connection(TokioIo::new(stream), service);
+    let serving = poll_fn(|cx| match connection.poll_unpin(cx) {
+        Poll::Pending if handover.is_due() => Poll::Ready(None),
+        progress => progress.map(Some),
+    });
     let outcome = tokio::select! {
         biased;
-        outcome = &mut connection => outcome,
+        outcome = serving => outcome,
         () = stop.comes() => {
-            connection.as_mut().graceful_shutdown();
-            connection.await
+            Pin::new(&mut connection).graceful_shutdown();
+            Some((&mut connection).await)
         }
     };
     match outcome {
-        Err(error) if error.is_parse_too_large() => shared.limits.count(Rejection::TooLarge),
-        Err(error) if error.is_parse() => shared.limits.count(Rejection::BadFrame),
-        _ => {}
+        None => {
+            let parts = connection.into_parts();
+            return Some([parts.read_buf, parts.io.into_inner().unread].concat());
+        }
+        Some(Err(error)) if error.is_parse_too_large() => shared.limits.count(Rejection::TooLarge),
+        Some(Err(error)) if error.is_parse() => shared.limits.count(Rejection::BadFrame),
+        Some(_) => {}
     }
+    None
 }
 
 async fn respond(
@@ -249,6 +281,7 @@ struct Watched<'a> {
     unread: Bytes,
     stream: &'a mut dyn Stream,
     client: &'a Arc<Client>,
+    handover: &'a Handover,
     /// How much has been read of a request that no handler has yet.
     head_bytes: usize,
     long_head: LongHead<'a>,
@@ -288,6 +321,9 @@ impl AsyncRead for Watched<'_> {
     ) -> Poll<io::Result<()>> {
         let this = &mut *self;
         let before = into.filled().len();
+        if !this.handover.allows_read() {
+            return Poll::Pending;
+        }
         ready!(this.poll_room_for_head(cx));
         if this.unread.is_empty() {
             ready!(Pin::new(&mut (&mut *this.stream).take(READ_BYTES)).poll_read(cx, into))?;
@@ -322,6 +358,7 @@ impl AsyncWrite for Watched<'_> {
     ) -> Poll<io::Result<usize>> {
         let poll = Pin::new(&mut *self.stream).poll_write_vectored(cx, parts);
         self.head_bytes = 0;
+        self.handover.set_unflushed(true);
         if !self.is_in_handler() {
             let bytes: usize = parts.iter().map(|part| part.len()).sum();
             match poll {
@@ -336,10 +373,13 @@ impl AsyncWrite for Watched<'_> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.stream).poll_flush(cx)
+        ready!(Pin::new(&mut *self.stream).poll_flush(cx))?;
+        self.handover.set_unflushed(false);
+        Poll::Ready(Ok(()))
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.handover.note_busy();
         Pin::new(&mut *self.stream).poll_shutdown(cx)
     }
 }

@@ -1,9 +1,10 @@
 //! Serving a connection without hyper or the router, for as long as its requests are plain.
 //!
-//! Every request waits for another data center, and meanwhile its state falls out of the processor's
-//! caches. Here that state is small, and has no buffer: one that is taken only while it is used is the one that the last
-//! connection has just given back, and is still cached. The first request that is anything else, wrong and slow
-//! ones included, takes the connection to hyper for good. So every rule of HTTP is still hyper's.
+//! Every request waits for another data center, and meanwhile its state falls out of the processor's caches. Here that
+//! state is small, and has no buffer. One that is taken only while it is used is the one that the last connection has just
+//! given back, and is still cached.
+//!
+//! Any other request, wrong and slow ones included, goes to hyper. So every rule of HTTP is still hyper's.
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -41,15 +42,16 @@ const PATIENCE: Duration = Duration::from_millis(200);
 /// With the lifetime that a write asks for.
 type Checked = (Request, Option<Duration>);
 
-/// Gives what it has read of the first request that is not plain, or nothing if the connection is over.
+/// `input` has been read already. Gives what it has read of the first request that is not plain, or nothing if the connection is over.
 pub async fn serve_connection(
     stream: &mut dyn Stream,
+    mut input: Vec<u8>,
     shared: &Shared,
     client: &Arc<Client>,
     stop: &Stop,
 ) -> io::Result<Option<Vec<u8>>> {
-    let mut input = Vec::new();
     let mut stopping = pin!(stop.comes());
+    client.count_buffers(input.capacity());
     loop {
         if input.is_empty() {
             tokio::select! {

@@ -12,6 +12,7 @@ mod details;
 mod extract;
 mod fast_path;
 mod guard;
+mod handover;
 mod hearing;
 mod lines;
 mod listing;

@@ -16,7 +16,7 @@ use super::{READY_PATH, carts, decode_write, modifiers};
 use crate::check::Checker;
 
 const MAX_BYTES: usize = 16 << 10;
-const MAX_HEADERS: usize = 24;
+const MAX_HEADERS: usize = 64;
 
 pub struct Plain<'a> {
     pub caller: Caller<'a>,

@@ -1,10 +1,13 @@
 //! The HTTP interface, shape by shape.
 
+use std::io::{Read, Write};
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use cartwheel_harness::Client;
 use serde_json::{Value, json};
 
-use crate::{NODE, assert_has, last_words, one_node, three_nodes, undated};
+use crate::{NODE, assert_has, connect, last_words, one_node, three_nodes, undated};
 
 fn text(value: &Value) -> &str {
     value.as_str().expect("a string")
@@ -189,7 +192,7 @@ fn siblings_are_read_in_pages_and_deleted_by_each_page_s_context() -> Result<()>
 }
 
 #[test]
-fn plain_requests_get_the_same_answers_before_and_after_one_that_is_not() -> Result<()> {
+fn plain_requests_get_the_same_answers_as_those_that_are_not() -> Result<()> {
     let cluster = one_node(&[])?;
     let body = r#"{"changes": [{"op": "add", "item": "mug", "quantity": 1}]}"#;
     let add = |body: &str| {
@@ -205,11 +208,15 @@ fn plain_requests_get_the_same_answers_before_and_after_one_that_is_not() -> Res
         format!("GET /v1/objects/a HTTP/1.1\r\nhost: localhost\r\nConnection: {connection}\r\n\r\n")
     };
     let plain = plain + "GET /health/ready HTTP/1.1\r\nhost: localhost\r\n\r\n";
-    let all = [plain.clone(), other("keep-alive"), plain, other("close")].concat();
+    let not_plain = plain.replace("host:", "origin: http://localhost\r\nhost:");
+    let all = [plain, other("keep-alive"), not_plain, other("close")].concat();
 
     let answers = last_words(cluster.node(NODE).http_addr, all)?;
     let without_date = |answer: &str| {
-        let mut answer = answer.to_owned();
+        let (_, body) = answer.split_once("\r\n\r\n").unwrap();
+        let length = format!("content-length: {}\r\n", body.len());
+        assert_has(answer, &length);
+        let mut answer = answer.replace(&length, "content-length: right\r\n");
         if let Some((_, rest)) = answer.split_once(r#""context":""#) {
             let context = rest.split('"').next().unwrap();
             answer = answer.replace(context, &undated(context));
@@ -257,5 +264,84 @@ fn both_doors_say_when_too_few_nodes_answer() -> Result<()> {
     for write in ["HINCRBY bob mug 1", "HDEL alice mug", "HDEL alice mug"] {
         assert_has(redis.say(write)?, "-UNCONFIRMED ");
     }
+    Ok(())
+}
+
+/// Only hyper keeps a buffer for an idle connection.
+#[test]
+fn a_connection_goes_back_to_the_fast_path_after_a_request_that_is_not_plain() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut clients = Vec::from_iter((0..20).map(|_| cluster.client(NODE)));
+    for client in &mut clients {
+        assert_eq!(client.get("/v1/objects/a")?.status, 200);
+    }
+    // Buffers are counted twice a second.
+    std::thread::sleep(Duration::from_millis(1500));
+    let bytes = clients[0].metric("cartwheel_client_connection_buffer_bytes", &[])?;
+    assert!(bytes < 65_536.0, "{bytes}");
+    Ok(())
+}
+
+#[test]
+fn no_byte_is_lost_as_a_connection_changes_hands() -> Result<()> {
+    const ROUNDS: usize = 30;
+    let (cluster, value) = (one_node(&[])?, "v".repeat(300_000));
+    let request = |line: &str, headers: &str, body: &str| {
+        format!("{line} HTTP/1.1\r\nhost: localhost\r\n{headers}\r\n{body}")
+    };
+    let sized =
+        |line, body: &str| request(line, &format!("content-length: {}\r\n", body.len()), body);
+    let add = r#"{"changes": [{"op": "add", "item": "mug", "quantity": 1}]}"#;
+    let chunks = format!("{:x}\r\n{add}\r\n0\r\n\r\n", add.len());
+    let round = [
+        sized("POST /v1/carts/a", add),
+        request("GET /v1/objects/large", "", ""),
+        request(
+            "POST /v1/carts/a",
+            "transfer-encoding: chunked\r\n",
+            &chunks,
+        ),
+        request("GET /v1/carts/a", "", ""),
+    ];
+    let all = sized("PUT /v1/objects/large", &value)
+        + &round.concat().repeat(ROUNDS)
+        + &request("GET /health/ready", "connection: close\r\n", "");
+
+    // The requests come in pieces that end anywhere, and the socket is full for most answers.
+    let (mut socket, mut answers) = (connect(cluster.node(NODE).http_addr)?, Vec::new());
+    let mut sender = socket.try_clone()?;
+    sender.set_nodelay(true)?;
+    let sending = std::thread::spawn(move || {
+        let (first, rest) = all.as_bytes().split_at(value.len());
+        std::iter::once(first)
+            .chain(rest.chunks(61))
+            .try_for_each(|piece| {
+                std::thread::sleep(Duration::from_millis(3));
+                sender.write_all(piece)
+            })
+    });
+    while (&mut socket).take(50_000).read_to_end(&mut answers)? > 0 {
+        std::thread::sleep(Duration::from_millis(2));
+    }
+    sending.join().unwrap()?;
+
+    let (mut rest, mut quantities) = (str::from_utf8(&answers)?, Vec::new());
+    for _ in 0..ROUNDS * round.len() + 2 {
+        let (head, after) = rest
+            .split_once("\r\n\r\n")
+            .context("an answer is missing")?;
+        assert!(head.starts_with("HTTP/1.1 200 OK"), "{head:.300}");
+        let length = head
+            .lines()
+            .find_map(|it| it.strip_prefix("content-length: "));
+        let body;
+        (body, rest) = after.split_at(length.context("it has no length")?.parse()?);
+        quantities.extend(serde_json::from_str::<Value>(body)?["items"]["mug"].as_u64());
+    }
+    assert_eq!(rest, "");
+    assert_eq!(
+        quantities,
+        Vec::from_iter((1..=ROUNDS as u64).map(|it| 2 * it))
+    );
     Ok(())
 }

@@ -123,14 +123,21 @@ fn peak_memory_mib(pid: u32) -> Result<u64> {
     Ok(kib.unwrap_or_default().parse::<u64>()? >> 10)
 }
 
-/// The dots of a context, without the time of its read and the signature that covers that.
+/// The dots of a context, without what depends on the time of its read: that time, a fresh write's receipt, and the signature.
 fn undated(context: &str) -> String {
     let bytes = BASE64_URL_SAFE_NO_PAD.decode(context).unwrap();
-    let time_bytes = match bytes[0] {
-        3 => 1 + bytes[1..].iter().take_while(|byte| **byte >= 0x80).count(),
+    let (version, rest) = match bytes[..bytes.len() - 16] {
+        [version @ (6 | 7), length @ ..0x80, ref rest @ ..] => {
+            (version - 4, &rest[length.into()..])
+        }
+        [version, ref rest @ ..] => (version, rest),
+        [] => panic!("a context has a version"),
+    };
+    let time_bytes = match version {
+        3 => 1 + rest.iter().take_while(|byte| **byte >= 0x80).count(),
         _ => 0,
     };
-    BASE64_URL_SAFE_NO_PAD.encode(&bytes[1 + time_bytes..bytes.len() - 16])
+    BASE64_URL_SAFE_NO_PAD.encode(&rest[time_bytes..])
 }
 
 #[track_caller]
