@@ -101,7 +101,7 @@ impl Node {
         if is_beat {
             follow_pulls(local, &mut self.serve, &self.repair);
         }
-        if self.repair.is_in_a_hurry() {
+        if self.repair.is_in_a_hurry() && !local.pacer.is_busy() {
             self.next_tick = self.next_tick.min(local.real_now);
         } else if !local.pacer.has_time() {
             let rest = Duration::from_micros(time::SLICE as u64);
@@ -136,18 +136,22 @@ fn merge(
         is_of_pull,
     }: &mut Load,
 ) {
+    let is_sliced = *is_of_pull || local.pacer.is_busy();
+    if !local.pacer.has_time_to_walk() {
+        return;
+    }
     _ = local.attempt(hold, |local| {
         if let Some((partition, stretch)) = *vacancy {
             local.store.find_vacancy(partition, stretch)?;
             *vacancy = None;
         }
-        if *is_of_pull && local.pacer.has_time() {
+        if is_sliced && local.pacer.has_time() {
             let next = rows.iter().take(time::SLICE / time::ROW);
             local.store.warm_for_merges(next.map(|it| &it.0.key));
         }
         let mut outcome = Ok(());
         rows.retain(|(parcel, row)| {
-            if *is_of_pull {
+            if is_sliced {
                 if !local.pacer.has_time() {
                     return true;
                 }

@@ -44,6 +44,10 @@ pub(crate) mod time {
     pub fn of_merging(bytes: usize) -> usize {
         ROW + bytes / 64
     }
+
+    pub fn of_scanning(rows: usize) -> usize {
+        SEEK + rows
+    }
 }
 
 /// What a byte earns that is added to a peer's log. That pays for reading it nearly three times.
@@ -177,6 +181,15 @@ impl Pacer {
 
     pub fn take_time(&mut self, micros: usize) {
         self.time_taken += micros;
+    }
+
+    /// Walks and lists keep to the slices only while clients are waiting. A node that fills an empty disk has none.
+    pub fn has_time_to_walk(&self) -> bool {
+        self.has_time() || !self.is_busy()
+    }
+
+    pub fn take_time_to_walk(&mut self, micros: usize) {
+        self.time_taken += micros * usize::from(self.is_busy());
     }
 
     /// Once a tick. Gives the seconds since the last time.

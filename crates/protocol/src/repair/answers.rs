@@ -135,7 +135,8 @@ pub(super) fn list(turn: &mut Turn, list: &List) -> Result<News, StoreUnavailabl
     let named = list.partitions.partitions();
     for (index, partition) in named.take_while(|it| turn.partitions.has(*it)).enumerate() {
         let from = if index == 0 { list.from } else { 0 };
-        if bytes >= MAX_BYTES_SCANNED || rows.len() >= most {
+        let is_out_of_time = bytes > 0 && !turn.pacer.has_time_to_walk();
+        if bytes >= MAX_BYTES_SCANNED || rows.len() >= most || is_out_of_time {
             rest.get_or_insert((partition, from));
             break;
         }
@@ -144,6 +145,7 @@ pub(super) fn list(turn: &mut Turn, list: &List) -> Result<News, StoreUnavailabl
         }
         bytes += BYTES_PER_SEEK;
         turn.pacer.take_time(time::SEEK);
+        let listed = rows.len();
         // It goes on past a cold partition, so that all of those are waited for together.
         outcome = outcome.and(turn.store.scan(
             partition,
@@ -159,6 +161,7 @@ pub(super) fn list(turn: &mut Turn, list: &List) -> Result<News, StoreUnavailabl
                 ControlFlow::Continue(())
             },
         ));
+        (turn.pacer).take_time_to_walk(time::of_scanning(rows.len() - listed));
     }
     outcome.map(|()| News {
         run: turn.run,

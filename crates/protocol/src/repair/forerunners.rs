@@ -6,11 +6,15 @@
 //!
 //! The forerunner may have lost the hints since. So the pull counts only if its log still has the commit that it was at when it
 //! confirmed them. If anything fails, the hints are fetched.
+//!
+//! After a few minutes of a busy outage the forerunner's log has been cut, and the owner must walk its trees. The hints of a partition
+//! then wait until that walk has earned a cursor.
 
 use cartwheel_ring::NodeId;
 
 use super::items::Forerunner;
-use super::{Order, Repair, Turn};
+use super::puller::Fulfilled;
+use super::{Order, Peer, Repair, Turn};
 use crate::Time;
 use crate::message::Id;
 use crate::partition_set::PartitionSet;
@@ -42,6 +46,7 @@ impl Repair {
             };
             if !self.is_under_way(forerunner.node, detour.order) {
                 self.take_cursors(turn, source, &forerunner, detour);
+                self.leave_to_walks(turn, source, forerunner.node, detour.order);
             } else if self.is_moving(turn, forerunner.node, detour)
                 && let Some(peer) = self.peers.get_mut(&source)
             {
@@ -87,6 +92,35 @@ impl Repair {
         turn.now - detour.began.max(heard.unwrap_or_default()) < patience
     }
 
+    /// Has the notice pass over the partitions that had no cursor in the forerunner's log, and are about to get one or just have.
+    fn leave_to_walks(&mut self, turn: &Turn, source: NodeId, node: NodeId, order: Id) {
+        let Some(fulfilled) = self
+            .fulfilled(node, order)
+            .filter(|_| !(turn.is_down)(node))
+        else {
+            return;
+        };
+        let all = PartitionSet::from_iter(fulfilled.without_cursor.iter().copied());
+        if all.is_empty() {
+            return;
+        }
+        let mut untried = &all - &self.walks.partitions_with(node);
+        (turn.store.cursors(node, &all)).for_each(|(_, it)| untried -= &it);
+        if let Some(Peer { puller, .. }) = self.peers.get_mut(&node)
+            && puller.without_cursor.is_empty()
+        {
+            puller.without_cursor.extend(untried.iter());
+        }
+        if let Some(Peer { puller, .. }) = self.peers.get_mut(&source) {
+            // The trees must be compared before any walk begins.
+            let since = *puller.awaits_walks_since.get_or_insert(turn.now);
+            puller.left_to_walks = match turn.now - since < STALLED_AFTER {
+                true => all,
+                false => &all - &untried,
+            };
+        }
+    }
+
     fn take_cursors(
         &self,
         turn: &mut Turn,
@@ -95,7 +129,7 @@ impl Repair {
         detour: Detour,
     ) {
         let Forerunner { node, through, .. } = *forerunner;
-        let Some(pulled) = self.pulled_for(node, detour.order) else {
+        let Some(Fulfilled { pulled, .. }) = self.fulfilled(node, detour.order) else {
             return;
         };
         let mut passed =

@@ -278,13 +278,11 @@ impl Repair {
 
     /// Whether an order that ended in the last [`Self::advance`] brought all of a partition, but for the rows that are put off.
     pub fn has_pulled(&self, source: NodeId, order: Id, partition: Partition) -> bool {
-        self.pulled_for(source, order)
-            .is_some_and(|it| it.contains(&partition))
+        (self.fulfilled(source, order)).is_some_and(|it| it.pulled.contains(&partition))
     }
 
-    fn pulled_for(&self, source: NodeId, order: Id) -> Option<&PartitionSet> {
-        let (id, pulled) = self.peers.get(&source)?.puller.fulfilled.as_ref()?;
-        (*id == order).then_some(pulled)
+    fn fulfilled(&self, source: NodeId, order: Id) -> Option<&puller::Fulfilled> {
+        (self.peers.get(&source)?.puller.fulfilled.as_ref()).filter(|it| it.order == order)
     }
 
     /// The peers that have something left to pull from this node, or it from them.
@@ -561,7 +559,9 @@ impl Peer {
     fn answer(&mut self, turn: &mut Turn, most_scanned: u64) {
         self.unanswered.retain_mut(|(id, question, hold)| {
             let must_wait = match question {
-                Question::Walk(_) => turn.store.rows_scanned() >= most_scanned,
+                Question::Walk(_) => {
+                    turn.store.rows_scanned() >= most_scanned || !turn.pacer.has_time_to_walk()
+                }
                 _ => !turn.pacer.has_time(),
             };
             if must_wait {

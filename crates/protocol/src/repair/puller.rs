@@ -29,12 +29,15 @@ pub(super) struct Puller {
     notice: Option<(Id, Notice)>,
     /// The notice waits while there is one.
     pub forerunner: Option<(Box<Forerunner>, Option<Detour>)>,
+    /// It then passes over these. That has been so since the time given.
+    pub left_to_walks: PartitionSet,
+    pub awaits_walks_since: Option<Time>,
     pub last_reply: Time,
     /// When the last round began that brought what a notice named.
     pub pulled_to: Time,
     orders: VecDeque<Order>,
-    /// The last order to end, and the partitions that it brought.
-    pub fulfilled: Option<(Id, PartitionSet)>,
+    /// The last order to end.
+    pub fulfilled: Option<Fulfilled>,
     /// Notices and orders take turns.
     was_ordered: bool,
     round: Option<Round>,
@@ -44,6 +47,13 @@ pub(super) struct Puller {
     last_straggler: Option<RowId>,
     stragglers_rest_until: Time,
     /// The partitions that the last round had no cursor for.
+    pub without_cursor: Vec<Partition>,
+}
+
+pub(super) struct Fulfilled {
+    pub order: Id,
+    /// The partitions that it brought, and those that must be walked first.
+    pub pulled: PartitionSet,
     pub without_cursor: Vec<Partition>,
 }
 
@@ -121,6 +131,8 @@ impl Puller {
 
     pub fn noticed(&mut self, id: Id, mut notice: Notice) {
         self.forerunner = notice.forerunner.take().map(|it| (it, None));
+        self.left_to_walks = PartitionSet::default();
+        (self.awaits_walks_since).take_if(|_| self.forerunner.is_none());
         self.notice = Some((id, notice));
     }
 
@@ -129,14 +141,18 @@ impl Puller {
             self.round = match self.notice.take_if(|_| {
                 self.forerunner.is_none() && (self.was_ordered || self.orders.is_empty())
             }) {
-                Some((id, notice)) => Some(Round::noticed(turn, id, &notice)),
+                Some((id, notice)) => Some(Round::noticed(turn, id, &notice, &self.left_to_walks)),
                 None => self.orders.pop_front().map(|it| Round::ordered(turn, it)),
             };
         }
         if let Some(mut round) = (self.round).take_if(|it| it.advance(turn, line, claims)) {
             self.was_ordered = round.is_ordered();
             if round.is_ordered() {
-                self.fulfilled = Some((round.id, round.pulled));
+                self.fulfilled = Some(Fulfilled {
+                    order: round.id,
+                    pulled: round.pulled,
+                    without_cursor: round.without_cursor,
+                });
             } else {
                 if !round.pulled.is_empty() {
                     self.pulled_to = round.began;

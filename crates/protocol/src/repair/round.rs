@@ -82,7 +82,7 @@ struct Page {
 impl Round {
     /// Only a node that takes itself for a keeper, by the source's ring, pulls. Otherwise two groups could each confirm a
     /// partition to the other, and both let go.
-    pub fn noticed(turn: &Turn, id: Id, notice: &Notice) -> Self {
+    pub fn noticed(turn: &Turn, id: Id, notice: &Notice, passed_over: &PartitionSet) -> Self {
         let (mut named, hinted) = (turn.set_of(&notice.owned), turn.set_of(&notice.hinted));
         named |= &turn.set_of(&notice.moving);
         named |= &hinted;
@@ -94,7 +94,7 @@ impl Round {
         Self {
             named,
             hinted,
-            ..Self::new(turn, id, by_log)
+            ..Self::new(turn, id, &by_log - passed_over)
         }
     }
 

@@ -25,7 +25,7 @@ use super::shipment::{self, BYTES_PER_CREDIT, Shipment};
 use super::walk_items::{Answer, Fetch, Finding, MAX_HELD, MAX_STRETCHES, Query, Sought};
 use crate::Level;
 use crate::message::Id;
-use crate::pacing::pacer::cost;
+use crate::pacing::pacer::{cost, time};
 use crate::store::{
     Commit, Cursor, Digest, HashRange, Hold, Loaded, MAX_HALVINGS, Parcel, RowId, StoreUnavailable,
 };
@@ -437,6 +437,7 @@ impl Walk {
         turn.counters.fetched_bytes += bytes as u64;
         let partition = self.partition;
         (self.put_off).extend(loaded.put_off.iter().map(|&hash| RowId { partition, hash }));
+        (turn.pacer).take_time_to_walk(time::LOOKUP * loaded.parcels.len());
         let is_mostly_new = 2 * held < loaded.parcels.len();
         if is_full && is_mostly_new {
             self.consider_shipping(

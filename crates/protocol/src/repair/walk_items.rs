@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Turn;
 use crate::message::Id;
+use crate::pacing::pacer::time;
 use crate::store::{
     Commit, Crate, Cursor, Digest, HashRange, HeldReceipts, LargeRows, Loaded, Pending,
     StoreUnavailable,
@@ -96,7 +97,11 @@ pub(super) fn answer(turn: &mut Turn, query: &mut Query) -> Result<Answer, Store
         Sought::Fetch(it)
             if it.stretches.len() <= MAX_STRETCHES && it.held.len() <= 2 * MAX_HELD =>
         {
-            Finding::Fetched(load(turn, partition, it)?)
+            let scanned = turn.store.rows_scanned();
+            let loaded = load(turn, partition, it);
+            let scanned = (turn.store.rows_scanned() - scanned) as usize;
+            turn.pacer.take_time_to_walk(time::of_scanning(scanned));
+            Finding::Fetched(loaded?)
         }
         Sought::Crate {
             stretch,

@@ -17,6 +17,8 @@ use super::walk_items::Answer;
 use super::{Peer, Turn};
 use crate::Time;
 use crate::message::Id;
+use crate::pacing::pacer::time;
+use crate::partition_set::PartitionSet;
 use crate::store::{Commit, Lens, Print};
 use crate::timing::background::{GIVE_UP_SILENCE, OVERDUE, STALLED_AFTER};
 
@@ -99,6 +101,14 @@ impl Walks {
 
     pub fn awaits(&self, peer: NodeId) -> bool {
         self.sources.contains_key(&peer)
+    }
+
+    /// Those that are being walked with a peer that answers, or are in line for that.
+    pub fn partitions_with(&self, peer: NodeId) -> PartitionSet {
+        let begun = self.begun.values().map(|it| (it.peer, it.partition));
+        let all = begun.chain(self.waiting.values().map(|it| (it.peer, it.partition)));
+        let is_moving = !self.is_stalled(peer);
+        (all.filter_map(|(with, it)| (with == peer && is_moving).then_some(it))).collect()
     }
 
     pub fn stalled(&self) -> impl Iterator<Item = NodeId> {
@@ -268,7 +278,9 @@ impl Walks {
                 && !source.is_stalled
                 && !held_back.contains(&walk.peer)
             {
-                let has_room = rows < ROWS_PER_TURN && waiting_for_device < MAX_WAITING_FOR_DEVICE;
+                let has_room = rows < ROWS_PER_TURN
+                    && waiting_for_device < MAX_WAITING_FOR_DEVICE
+                    && turn.pacer.has_time_to_walk();
                 if !(has_room && turn.store.has_room() && turn.pacer.has_credit()) {
                     return;
                 }
@@ -276,6 +288,7 @@ impl Walks {
                     Asking::Sent(scanned) => {
                         source.requests += 1;
                         rows += ROWS_PER_REQUEST + scanned;
+                        turn.pacer.take_time_to_walk(time::of_scanning(scanned));
                         continue;
                     }
                     Asking::NothingToAsk => {}
