@@ -50,6 +50,8 @@ pub struct Settings {
     pub is_executor: bool,
     /// Memory for recently used rows.
     pub cache_bytes: usize,
+    /// The log of changes is kept to this length for peers that are away, or longer on a large disk.
+    pub least_log_bytes: u64,
     /// A write may not grow a cart beyond this [size](cartwheel_causal::Row::cart_bytes). Nodes need not agree on it:
     /// a write is refused only if it passes the limits of both its issuer and its coordinator.
     pub max_cart_bytes: usize,
@@ -63,6 +65,9 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// About two and a half minutes of a node at the target's rate.
+    pub const LEAST_LOG_BYTES: u64 = 32 << 20;
+
     /// How much other writes may grow a cart before a check of its size is out of date. Small writes seldom come to so much.
     pub(crate) fn leeway(&self) -> u64 {
         self.max_cart_bytes.max(64 << 10) as u64
@@ -103,6 +108,7 @@ impl Settings {
             is_told_of_reverts: false,
             is_executor: false,
             cache_bytes: 128 << 20,
+            least_log_bytes: Self::LEAST_LOG_BYTES,
             max_cart_bytes: DEFAULT_MAX_CART_BYTES,
             max_in_flight: 32_768,
             repair_interval: Duration::from_secs(10),

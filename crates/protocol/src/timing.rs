@@ -256,6 +256,8 @@ pub(crate) mod background {
     pub const PULL_IF_LATE: Duration = millis(5000);
     /// In a large cluster a peer that is back waits up to this much longer. At a heal, all pulls would otherwise begin at once.
     pub const RETURN_SPREAD: Duration = millis(4000);
+    /// After a long cut, a busy node pulls nothing from the other side for so long.
+    pub const CLIENTS_FIRST: Duration = millis(3000);
     /// Repair walks two trees that differ at least this often, even if pulls are at work between them.
     pub const THOROUGH_REPAIR: Duration = Duration::from_mins(30);
     /// Between the trimmings of the log. Each deletes a range, of which a disk takes only a few a minute.

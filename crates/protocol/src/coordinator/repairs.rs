@@ -20,8 +20,6 @@ use crate::{Map, Time, Traffic};
 const DELAY: Duration = millis(100);
 /// A hot key is repaired by every coordinator, so the more there are, the longer each waits.
 const DELAY_PER_MEMBER: Duration = millis(3);
-/// For so long after an owner has come back, its holders' rows are left to pulls.
-const PULLING: Duration = Duration::from_mins(1);
 /// Beyond either of these a repair is skipped, and left to the Merkle trees.
 const MAX_WAITING: usize = 4096;
 const MAX_WAITING_BYTES: usize = 16 << 20;
@@ -57,7 +55,10 @@ impl ReadRepairs {
         let (own, behind): (SmallVec<[_; 2]>, _) =
             behind.into_iter().partition(|it| *it == local.me);
         send(local, &merged, own);
-        let behind = match is_being_pulled(local, &merged.key) {
+        let partition = local.partition_of(&merged.key);
+        let owners = local.view.ring().owners(partition);
+        let has_holders = !local.peers.holders.of(partition).is_empty();
+        let behind = match local.turn().is_being_pulled(&owners, has_holders) {
             true => SmallVec::new(),
             false => behind,
         };
@@ -82,15 +83,6 @@ impl ReadRepairs {
             );
         }
     }
-}
-
-/// Just after a heal many reads find an owner behind. It is fetching those rows in bulk, and has no time for a message each.
-fn is_being_pulled(local: &Local, key: &Key) -> bool {
-    let partition = local.partition_of(key);
-    let is_back =
-        |it: &NodeId| (local.peers.silence_ended(*it)).is_some_and(|at| local.now - at < PULLING);
-    local.view.ring().owners(partition).iter().any(is_back)
-        && !local.peers.holders.of(partition).is_empty()
 }
 
 fn send(local: &mut Local, parcel: &Parcel, behind: SmallVec<[NodeId; 2]>) {

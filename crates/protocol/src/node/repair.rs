@@ -99,6 +99,8 @@ impl Node {
             note_handover(local, &self.repair);
         }
         if is_beat {
+            local.store.keep_log_of(local.settings.least_log_bytes);
+            local.peers.pushed.lagging = self.repair.lagging().collect();
             follow_pulls(local, &mut self.serve, &self.repair);
         }
         if self.repair.is_in_a_hurry() && !local.pacer.is_busy() {
@@ -183,6 +185,7 @@ fn in_turn<T>(local: &mut Local, work: impl FnOnce(&mut Turn) -> T) -> T {
     work(&mut Turn {
         me,
         now,
+        real_now: local.real_now,
         run: local.run,
         w: local.settings.w,
         level: local.settings.level,

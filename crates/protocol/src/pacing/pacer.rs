@@ -18,6 +18,8 @@ pub(crate) mod cost {
 
     /// Beginning a scan. After an outage, a stand-in has a few hints in each of thousands of partitions.
     pub const SOUGHT: i64 = 768;
+    /// A walk's request for rows begins one at each end, which mostly has to wait for the device and begin again.
+    pub const FETCHED: i64 = 4 * SOUGHT;
     pub const SCANNED: i64 = 16;
     pub const RELEASED: i64 = 96;
     pub const KEPT: i64 = 96;
@@ -60,7 +62,7 @@ const BURST: f64 = 0.025;
 /// More late replies than this share, in one beat, and the rate is cut.
 const LATE_SHARE: f64 = 0.02;
 /// It is also cut if a node with many clients is idle for less than this share of its time.
-const LEAST_IDLE_SHARE: f64 = 0.2;
+const LEAST_IDLE_SHARE: f64 = 0.3;
 /// With less than this, the next job begins at the floor. The starting rate would stall clients for the beats that it takes to cut it.
 const AMPLE_IDLE_SHARE: f64 = 0.7;
 /// Sending a row takes a fraction of the time that merging it does. So a strained source holds a pull to so many floors.

@@ -60,7 +60,7 @@ use crate::partition_set::PartitionSet;
 use crate::readiness::PartitionStates;
 use crate::steps::Steps;
 use crate::store::{Commit, Digest, Hold, RowId, Store, StoreUnavailable};
-use crate::timing::background::PULL_INTERVAL;
+use crate::timing::background::{CLIENTS_FIRST, PULL_INTERVAL, STALLED_AFTER};
 use crate::{Counters, Map, Time};
 
 /// A sound peer has far fewer requests waiting for this node's device.
@@ -72,6 +72,7 @@ const MAX_SCANNED: u64 = 1024;
 pub(crate) struct Turn<'a> {
     pub me: NodeId,
     pub now: Time,
+    pub real_now: Time,
     /// The life of the disk.
     pub run: Id,
     pub w: usize,
@@ -159,6 +160,9 @@ struct Peer {
     unanswered: Vec<(Id, Question, Hold)>,
     /// When it last spoke, owed nothing or was called.
     checked: Time,
+    /// Both are by the real clock, since an overload slows the other.
+    away_since: Option<Time>,
+    rests_until: Time,
 }
 
 /// A pull that this node wants for a reason of its own, and not on a notice.
@@ -330,7 +334,9 @@ impl Repair {
         peers.sort_by_key(|(_, it)| it.puller.is_far_behind());
         for (&id, peer) in peers {
             peer.answer(turn, most_scanned);
-            peer.puller.advance(turn, &mut peer.line, &mut self.claims);
+            if !peer.lets_clients_go_first(turn) {
+                peer.puller.advance(turn, &mut peer.line, &mut self.claims);
+            }
             let is_working =
                 !peer.puller.is_idle() || !peer.unanswered.is_empty() || self.walks.awaits(id);
             if !is_working && !self.source.awaits(id) || (turn.is_away)(id) {
@@ -458,6 +464,11 @@ impl Repair {
         self.source.returning()
     }
 
+    /// Those that have been away, and have not pulled all their partitions since.
+    pub fn lagging(&self) -> impl Iterator<Item = NodeId> {
+        self.source.lagging()
+    }
+
     /// How many pulls have rows to fetch.
     pub fn pulling(&self) -> usize {
         self.peers
@@ -553,7 +564,21 @@ impl Peer {
             puller: Puller::default(),
             unanswered: Vec::new(),
             checked: now,
+            away_since: None,
+            rests_until: Time::default(),
         }
+    }
+
+    /// As a long cut heals, links replay their losses and reads mend all the busy rows. A node with many clients begins to pull
+    /// once that is over.
+    fn lets_clients_go_first(&mut self, turn: &Turn) -> bool {
+        let now = turn.real_now;
+        if (turn.is_away)(self.line.peer) {
+            self.away_since.get_or_insert(now);
+        } else if let Some(since) = self.away_since.take() {
+            self.rests_until = now + CLIENTS_FIRST * u32::from(now - since >= STALLED_AFTER);
+        }
+        now < self.rests_until && turn.pacer.is_busy()
     }
 
     fn answer(&mut self, turn: &mut Turn, most_scanned: u64) {

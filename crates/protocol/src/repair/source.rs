@@ -60,6 +60,8 @@ struct Audience {
     has_news: bool,
     /// It has been down while there was news, and is returning until it has answered so many more notices, or lacks nothing.
     rounds_to_return: u8,
+    /// It has been away, and has not pulled all its partitions since.
+    is_lagging: bool,
     /// Those whose confirmation counts for nothing until this node is free of its promise. It is asked again then.
     paired: PartitionSet,
     rests_until: Time,
@@ -185,6 +187,7 @@ impl Source {
             if audience.has_news && audience.notice.is_none() && !(turn.is_away)(*node) {
                 audience.put_off += passed;
             }
+            audience.is_lagging |= audience.has_news && (turn.is_away)(*node);
             let promised = turn.partitions.pairs.bound();
             if !audience.paired.is_within(promised) {
                 (audience.has_news, audience.paired) = (true, &audience.paired & promised);
@@ -344,6 +347,10 @@ impl Source {
             .filter(|node| self.audiences[node].rounds_to_return > 0)
     }
 
+    pub fn lagging(&self) -> impl Iterator<Item = NodeId> {
+        (self.audiences.iter()).filter_map(|(node, it)| it.is_lagging.then_some(*node))
+    }
+
     pub fn run_of(&self, peer: NodeId) -> Option<Id> {
         self.audiences.get(&peer)?.run
     }
@@ -454,7 +461,7 @@ impl Source {
         audience.run = release.disk.map(|(run, _)| run);
         let [behind, mut kept, mut by_voter] = release.by_standing(&sent.partitions);
         if behind.is_empty() {
-            audience.pulled = sent.head;
+            (audience.pulled, audience.is_lagging) = (sent.head, false);
             audience.confirmed = sent
                 .hints
                 .zip(release.disk)

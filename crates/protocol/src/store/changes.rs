@@ -22,20 +22,19 @@ use cartwheel_ring::{KeyHash, Partition};
 use serde::{Deserialize, Serialize};
 
 use super::{Digest, Store, StoreUnavailable, layout};
-use crate::Map;
 use crate::partition_set::PartitionSet;
+use crate::{Map, Settings};
 
 /// A larger batch makes several commits, so that a page of the log can be small.
 const CHANGES_PER_COMMIT: usize = 64;
 const CHANGE_BYTES: usize = 22;
 /// A commit's key and name.
 const HEADER_BYTES: usize = 17;
-/// The log keeps about one change for each row on the disk, within these limits. A longer one would be no cheaper than the trees.
+/// The log keeps about one change for each row on the disk, within limits. A longer one would be no cheaper than the trees.
 const BYTES_PER_ROW: u64 = 32;
-const LEAST_BYTES: u64 = 32 << 20;
 const MOST_BYTES: u64 = 4 << 30;
-/// It is trimmed whenever it has grown by this much.
-const TRIM_BYTES: u64 = 8 << 20;
+/// It is trimmed whenever it has grown by one part in so many of the lower limit.
+const TRIMS: u64 = 4;
 /// A few seconds of a busy node's changes.
 const RECENT_DIGESTS: usize = 28_000;
 /// So much of the end of a life is listed in a [`Fork`], which is some 1,500 changes.
@@ -77,6 +76,7 @@ pub(super) struct ChangeLog {
     start: u64,
     end: u64,
     trimmed_at: u64,
+    least_bytes: Option<u64>,
     /// The present life, once it has a commit, and where it begins.
     life: Option<u32>,
     opened_at: u64,
@@ -217,14 +217,20 @@ impl Store {
         Ok(())
     }
 
+    /// As [`Settings::least_log_bytes`].
+    pub fn keep_log_of(&mut self, bytes: u64) {
+        self.changes.least_bytes = Some(bytes);
+    }
+
     pub(super) fn trim_changes(&mut self) {
         let log = &mut self.changes;
-        if log.end - log.trimmed_at < TRIM_BYTES {
+        let least = log.least_bytes.unwrap_or(Settings::LEAST_LOG_BYTES);
+        if log.end - log.trimmed_at < least / TRIMS {
             return;
         }
         log.trimmed_at = log.end;
         let rows = self.layout.all_partitions().map(|it| self.trees.rows(it));
-        let kept = (BYTES_PER_ROW * rows.sum::<u64>()).clamp(LEAST_BYTES, MOST_BYTES);
+        let kept = (BYTES_PER_ROW * rows.sum::<u64>()).clamp(least, MOST_BYTES);
         if log.end - log.start > kept {
             let from = std::mem::replace(&mut log.start, log.end - kept);
             (self.staging).drop_range(layout::commit(from), layout::commit(log.start));

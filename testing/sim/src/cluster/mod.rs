@@ -102,6 +102,7 @@ pub struct Shape {
     /// Between data centers a and b, a and c, b and c.
     pub round_trips: [Duration; 3],
     pub cache_bytes: usize,
+    pub least_log_bytes: u64,
     pub max_cart_bytes: usize,
     /// The one that is in force.
     pub level: Level,
@@ -143,6 +144,7 @@ impl Default for Shape {
             reads: Reads::Quorum,
             round_trips: [12, 20, 28].map(millis),
             cache_bytes: 1 << 20,
+            least_log_bytes: Settings::LEAST_LOG_BYTES,
             max_cart_bytes: cartwheel_protocol::DEFAULT_MAX_CART_BYTES,
             level: Level::NEWEST,
             percent_cold: 0,
@@ -416,6 +418,7 @@ impl Cluster {
             seeds: (0..seeds).zip(0..).collect(),
             // A run waits for its sweeps, and an hour takes too long to simulate.
             cache_bytes,
+            least_log_bytes: self.shape.least_log_bytes,
             level: self.shape.level,
             max_cart_bytes,
             repair_interval,

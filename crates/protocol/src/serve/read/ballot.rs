@@ -14,7 +14,7 @@ use super::canvass::{Canvass, Lack, Manner};
 use super::pushing::{self, Unsettled};
 use super::quorum::{Support, Verdict};
 use super::receipts::Tips;
-use super::{Reading, page, unshared};
+use super::{Reading, page, settled, unshared};
 use crate::expiry::{self, Clearance};
 use crate::idempotency::{self, IdempotencyId, Receipt};
 use crate::message::Id;
@@ -67,9 +67,9 @@ pub(crate) enum Setback {
 
 /// This node's copy, as the ballot began.
 #[derive(Clone)]
-struct Glimpse {
-    page: Page,
-    row: Arc<Row>,
+pub(super) struct Glimpse {
+    pub page: Page,
+    pub row: Arc<Row>,
     digest: Digest,
 }
 
@@ -91,7 +91,7 @@ impl Glimpse {
     }
 
     /// Merges a later copy into this node's, unless that takes more receipts than it came with, or the device. Says whether it has.
-    fn mend(&self, turn: &mut Turn, name: &Key, (page, row): (&Page, &Row)) -> bool {
+    pub fn mend(&self, turn: &mut Turn, name: &Key, (page, row): (&Page, &Row)) -> bool {
         let parcel = Parcel {
             receipts: page.receipts.clone(),
             ..Parcel::bare(name.clone(), page.row.clone())
@@ -438,6 +438,11 @@ impl Ballot {
                 && poll.owners.contains(&turn.me)
                 && poll.readiness(turn.me) < Readiness::Quorum
                 && poll.voters().count() + 1 == poll.owners.len(),
+            leaves_voter_to_pulls: !is_degraded
+                && poll.voters().count() == 2
+                && matches!(&self.answers[..], [it] if poll.readiness(it.node) == Readiness::Quorum)
+                && poll.readiness(turn.me) == Readiness::Quorum
+                && turn.is_being_pulled(&poll.owners, poll.has_holders()),
             has_safe_copies: !is_degraded
                 && super::sharing::are_two_most(turn)
                 && poll.voters().nth(1).is_some()
@@ -454,7 +459,12 @@ impl Ballot {
         (place, name): (usize, &Key),
         only_shows: bool,
     ) -> Option<(Box<Found>, Vec<Row>)> {
-        let Subject { key, own, .. } = &self.subjects[place];
+        let Subject {
+            key,
+            own,
+            partition,
+            ..
+        } = &self.subjects[place];
         let mut pages = SmallVec::<[&Page; 2]>::new();
         let mut is_own_shown = false;
         let answers = self.answers.iter().filter(|it| it.is_wanted);
@@ -480,12 +490,23 @@ impl Ballot {
                 let row = Arc::new(Row::decode(&first.row).ok()?);
                 (first.row.clone(), row, Some(first.is_everywhere))
             }
+            (Some(own), [page])
+                if terms.leaves_voter_to_pulls
+                    && own.row.receipts().is_empty()
+                    && turn.votes_in(*partition)
+                    && !turn.store.has_unsynced_expiry(key)
+                    && settled::is_settled(turn, *partition, own.digest) =>
+            {
+                let (encoded, row);
+                (encoded, row, others) = settled::merge(turn, name, own, page)?;
+                (encoded, row, Some(false))
+            }
             // What the others have beyond this node's copy was mostly on its way, and has come by now.
             (Some(own), [first, rest @ ..]) if !turn.store.has_unsynced_expiry(key) => {
                 let slot = turn.store.slot(key).ok()?;
                 let (encoded, now) = (slot.encoded(), slot.row().clone());
                 let votes = self.canvass.poll.readiness(turn.me) == Readiness::Quorum
-                    && turn.votes_in(self.subjects[place].partition);
+                    && turn.votes_in(*partition);
                 if only_shows {
                     for page in pages.iter().filter(|it| it.row != encoded) {
                         others.push(Row::decode(&page.row).ok()?);
@@ -566,6 +587,8 @@ pub(crate) struct Terms {
     is_degraded: bool,
     /// This node is an owner, and the only one that has not voted.
     is_without_vote: bool,
+    /// This node and one other have voted, and that is not to be mended if it is behind.
+    leaves_voter_to_pulls: bool,
     voters: SmallVec<[NodeId; 2]>,
     /// Receipts that all copies have are on most owners, and not known to be on one side of a cut.
     has_safe_copies: bool,

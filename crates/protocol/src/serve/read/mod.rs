@@ -12,6 +12,7 @@ pub(super) mod pushing;
 pub(super) mod question;
 pub(crate) mod quorum;
 pub(super) mod receipts;
+mod settled;
 mod sharing;
 mod unshared;
 

@@ -31,6 +31,8 @@ const MAX_KEYS: usize = 1 << 16;
 const MEMORY: Duration = Duration::from_mins(1);
 /// While links are coming back, writes pass an owner by. So a row that has changed goes again, after a pause that doubles from this.
 const PAUSE: Duration = millis(25);
+/// For so long after an owner has come back, its holders' rows are left to pulls.
+const PULLING: Duration = Duration::from_mins(1);
 /// That is 128 KB, in which a minute's outage of a busy node sets one bit in twenty.
 const SHORT_BITS: usize = 1 << 20;
 
@@ -39,6 +41,8 @@ pub(crate) struct Pushed {
     /// By the hash of each key, the copy that an owner was last pushed, and when.
     copies: Map<(u64, NodeId), (Digest, Time)>,
     latest: Time,
+    /// The owners that have been away, and have yet to pull what they missed here. That may outlast every holding.
+    pub lagging: Vec<NodeId>,
     /// While this node is a holder.
     short: Option<ShortRows>,
 }
@@ -95,8 +99,18 @@ fn bit_of(row: RowId) -> usize {
 /// When an owner came back, if it may yet lack what this node stored while it was away.
 pub(in crate::serve) fn returned(turn: &Turn, owner: NodeId, has_holders: bool) -> Option<Time> {
     let returned = turn.peers.silence_ended(owner)?;
-    let may_lack = has_holders || turn.now - returned < REJOIN;
+    let may_lack =
+        has_holders || turn.now - returned < REJOIN || turn.peers.pushed.lagging.contains(&owner);
     (may_lack && !turn.peers.is_catching_up(owner)).then_some(returned)
+}
+
+impl Turn<'_> {
+    /// Just after a heal many reads find an owner behind. It is fetching those rows in bulk, and has no time for a message each.
+    pub fn is_being_pulled(&self, owners: &[NodeId], has_holders: bool) -> bool {
+        let is_back =
+            |it: &NodeId| (self.peers.silence_ended(*it)).is_some_and(|at| self.now - at < PULLING);
+        has_holders && owners.iter().any(is_back)
+    }
 }
 
 /// This node has merged a push. Its sender is about to be shown the outcome, and so need not be pushed that in return.

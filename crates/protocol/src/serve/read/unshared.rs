@@ -40,7 +40,11 @@ pub(super) fn merge(
 
 /// An edit that this would strand must be set aside first.
 pub(super) fn merge_in(row: &mut Row, other: &Row) -> Option<()> {
-    let strands = |one: &Row, other: &Row| !one.stranded_by(other).is_empty();
-    (!(row.may_strand(other) && (strands(row, other) || strands(other, row))))
-        .then(|| row.merge_in(other))
+    (!strands(row, other)).then(|| row.merge_in(other))
+}
+
+/// Whether their merge would strand an edit of either.
+pub(super) fn strands(one: &Row, other: &Row) -> bool {
+    one.may_strand(other)
+        && !(one.stranded_by(other).is_empty() && other.stranded_by(one).is_empty())
 }

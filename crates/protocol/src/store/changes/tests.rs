@@ -20,11 +20,12 @@ fn a_log_that_nobody_pulls_stays_within_its_bound_and_forgets_its_oldest_commits
     let disk = Memory::default();
     let mut store = disk.open();
     let commits = Vec::from_iter((0..300).map(|_| disk.commit(&mut store, 10_000)));
+    let least = Settings::LEAST_LOG_BYTES;
     let stored: usize = (disk.0.lock().unwrap().iter())
         .map(|(key, value)| key.len() + value.len())
         .sum();
     assert!(
-        (LEAST_BYTES..=LEAST_BYTES + TRIM_BYTES + (1 << 20)).contains(&(stored as u64)),
+        (least..=least + least / TRIMS + (1 << 20)).contains(&(stored as u64)),
         "{stored}"
     );
     for mut store in [store, disk.open()] {
