@@ -146,6 +146,11 @@ impl Cluster {
         machine.starving = Some(fault);
     }
 
+    /// Tells a node that its clients leave it only this share of its time.
+    pub fn set_idle_share(&mut self, host: Host, share: f64) {
+        self.drive(host, |node, _| node.set_idle_share(share));
+    }
+
     /// Tells a node what its kernel would: that it has `waited` for a processor in the `window` that has just ended.
     pub fn note_starvation(&mut self, host: Host, window: Duration, waited: Duration) {
         if self.is_awake(host) {

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use cartwheel_checker::{Change, Request};
-use cartwheel_sim::{Cluster, Shape, add, cart, millis, remove, seconds, set};
+use cartwheel_protocol::Meaning;
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, remove, seconds, set};
 
 use crate::known_issues::{C, begin_read, taking, time_of, unwatched};
 use crate::sharing::{on_one_node, read_strictly, strict};
@@ -110,6 +112,76 @@ fn a_holder_pushes_only_the_rows_that_it_has_changed_in_a_cut() {
     assert_eq!(cluster.counters().get("rows_pushed"), 1);
     cluster.release();
     cluster.finish();
+}
+
+/// Reads the cart, and replaces one of its lines with another.
+fn swap(cluster: &mut Cluster, via: Host, key: &Key, [old, new]: [&str; 2]) {
+    let mut swap = remove(cluster.read(via, key), old);
+    swap.changes.push(Change::Add(new.into(), 1));
+    cluster.save(via, key, swap);
+}
+
+/// The second owner's data center has been cut off for a while from a cart with a mug and a cap.
+fn long_cut(key: &Key) -> (Cluster, [Host; 3]) {
+    let (mut cluster, owners @ [a, b, _]) = nine(key);
+    cluster.save(a, key, add("mug", 1));
+    cluster.save(a, key, add("cap", 1));
+    cluster.run_for(seconds(5));
+    cluster.isolate(&[&neighbours(&cluster, b)[..], &[b]].concat());
+    // The channel would replay a write that was sent before the silence.
+    cluster.read(a, key);
+    cluster.save(a, &cart("{k}other"), add("mug", 1));
+    cluster.run_for(seconds(5));
+    swap(&mut cluster, a, key, ["mug", "pen"]);
+    cluster.run_for(seconds(15));
+    (cluster, owners)
+}
+
+#[test]
+fn a_read_takes_what_its_settled_copy_lacks_and_shares_nothing() {
+    let key = cart("k");
+    let (mut cluster, [a, b, _]) = long_cut(&key);
+    swap(&mut cluster, b, &key, ["cap", "ink"]);
+    cluster.hold(|item| item.means(Meaning::AnswersPull));
+    cluster.mend_all();
+    cluster.run_for(seconds(3));
+    assert_eq!(cluster.shows(a, &key), "1 ink, 1 pen");
+    let counts = ["reads_shared", "rows_pushed"].map(|it| cluster.counters().get(it));
+    assert_eq!(counts, [0, 0]);
+    cluster.run_for(millis(100));
+    assert!(cluster.stored(a, &key).has_line(b"ink"));
+    cluster.release();
+    cluster.finish();
+}
+
+/// The side that was cut off took no write, so there is no holder.
+#[test]
+fn a_read_takes_one_round_trip_for_as_long_as_its_voter_lags() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = long_cut(&key);
+    cluster.hold(|item| item.means(Meaning::AnswersPull));
+    cluster.mend_all();
+    cluster.run_for(seconds(3));
+    cluster.save(a, &key, add("box", 1));
+    let read = cluster.read(a, &key);
+    assert_eq!(cluster.says(read), "1 box, 1 cap, 1 pen");
+    assert!(time_of(&mut cluster, read) < millis(20));
+    cluster.release();
+    cluster.finish();
+}
+
+#[test]
+fn only_a_busy_node_lets_its_clients_go_first_after_a_long_cut() {
+    for (idle_share, is_prompt) in [(1.0, true), (0.0, false)] {
+        let key = cart("k");
+        let (mut cluster, [_, b, _]) = long_cut(&key);
+        cluster.set_idle_share(b, idle_share);
+        cluster.mend_all();
+        cluster.run_for(millis(2900));
+        assert_eq!(cluster.stored(b, &key).has_line(b"pen"), is_prompt);
+        cluster.run_for(seconds(3));
+        assert!(cluster.stored(b, &key).has_line(b"pen"));
+    }
 }
 
 /// Nine slow nodes serve 1,100 operations a second with ease, even through the cut.

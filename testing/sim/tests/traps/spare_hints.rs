@@ -69,6 +69,44 @@ fn an_owner_that_returns_fetches_a_row_and_none_of_its_hints() {
     cluster.finish();
 }
 
+/// As after three minutes at the target's rate, the logs no longer reach back to the cut.
+#[test]
+fn an_owner_that_must_walk_the_trees_fetches_none_of_its_hints() {
+    for idle_share in [1.0, 0.0] {
+        let shape = Shape {
+            nodes_per_dc: 2,
+            partitions: 256,
+            least_log_bytes: 1024,
+            ..Shape::default()
+        };
+        let mut cluster = Cluster::settled(shape, 0);
+        let keys = Vec::from_iter((0..200).map(|it| cart(&it.to_string())));
+        let fill = |cluster: &mut Cluster, item| {
+            for key in &keys {
+                cluster.begin(cluster.owners(key)[0], key, add(item, 1));
+                cluster.run_for(millis(20));
+            }
+            cluster.run_for(seconds(5));
+        };
+        fill(&mut cluster, "mug");
+        cluster.isolate(&[2, 5]);
+        for item in ["pen", "ink", "cap", "box"] {
+            fill(&mut cluster, item);
+        }
+        (cluster.hosts()).for_each(|it| cluster.set_idle_share(it, idle_share));
+        let before = cluster.counters();
+        cluster.mend_all();
+        cluster.run_for(seconds(30));
+        for key in &keys {
+            let [home, _, away]: [Host; 3] = cluster.owners(key).try_into().unwrap();
+            assert_eq!(cluster.stored(away, key), cluster.stored(home, key));
+        }
+        let grown = |name| cluster.counters().get(name) - before.get(name);
+        assert!(grown("cursors_unknown") >= 256 && grown("rows_released") >= 200);
+        assert_eq!(grown("handoff_sent_bytes"), 0);
+    }
+}
+
 #[test]
 fn an_owner_that_returns_fetches_the_hints_that_the_others_have_lost_unawares() {
     let (mut cluster, key, [home, other, away]) = outage();
