@@ -73,15 +73,23 @@ impl Dots {
         actor.attested().iter().any(|it| self.has_any_of(*it))
     }
 
-    fn is_a_marker(&self, span: Span) -> bool {
-        span.lane.is_for_markers() || self.is_an_attester(span.lane.actor())
+    /// Tells for each span whether it is a marker's. It looks an actor up once for all its spans in a row.
+    fn marker_test(&self) -> impl FnMut(&Span) -> bool {
+        let mut last = None;
+        move |span| {
+            span.lane.is_for_markers() || {
+                let actor = span.lane.actor();
+                let known = last.filter(|(it, _)| *it == actor);
+                (last.insert(known.unwrap_or_else(|| (actor, self.is_an_attester(actor))))).1
+            }
+        }
     }
 
     /// Those of a context's dead dots that no field can have. It finds none unless the cart has attestations.
     pub(crate) fn markers_beside_attestations(&self) -> Self {
-        let mut actors = self.spans().map(|it| it.lane.actor());
-        match actors.any(|it| self.is_an_attester(it)) {
-            true => self.spans().filter(|it| self.is_a_marker(*it)).collect(),
+        let (mut actors, mut last) = (self.spans().map(|it| it.lane.actor()), None);
+        match actors.any(|it| last.replace(it) != Some(it) && self.is_an_attester(it)) {
+            true => self.spans().filter(self.marker_test()).collect(),
             false => Self::default(),
         }
     }
@@ -105,7 +113,8 @@ impl Row {
     pub fn unattested(&self, least: Weight) -> Self {
         let dead = Dots::from_iter(self.dead().spans());
         let carried = self.dead().without(&self.sealed());
-        let carried = Dots::from_iter(carried.spans().filter(|it| !dead.is_a_marker(*it)));
+        let mut is_a_marker = dead.marker_test();
+        let carried = Dots::from_iter(carried.spans().filter(|it| !is_a_marker(it)));
         Self::of_dead(&carried.without(&carried.attested_by(&dead, least)))
     }
 

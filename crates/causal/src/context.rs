@@ -34,7 +34,7 @@ const HASHED_FIELD_BYTES: usize = 24;
 /// The dots that a client has seen of one key.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Context {
-    row: Row,
+    pub(crate) row: Row,
     /// When the first of the cart's deadlines was to pass. A clear that comes later must leave them.
     pub deadline: Option<Timestamp>,
     /// The receipts of writes that may be on too few disks, in the protocol's own encoding. Mostly empty.
@@ -230,6 +230,9 @@ impl Context {
     #[must_use]
     pub fn without_fields<'a>(&self, fields: impl IntoIterator<Item = &'a [u8]>) -> Self {
         let states = self.states_of(fields);
+        if states.is_empty() {
+            return self.clone();
+        }
         let is_kept = |run: &Run| states.binary_search(&run.state).is_err();
         Self {
             row: Row {

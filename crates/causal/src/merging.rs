@@ -49,6 +49,10 @@ impl Row {
             return;
         }
         self.merge_all_but_receipts(other);
+        self.merge_receipts(other);
+    }
+
+    fn merge_receipts(&mut self, other: &Self) {
         if other.receipts.is_some() {
             self.receipts = Some(self.receipts().or(other.receipts()).into());
         }
@@ -99,6 +103,26 @@ impl Row {
                 long
             }
         }
+    }
+
+    /// The merge of a batch of deltas. It takes all their dots first, since each would otherwise meet the burials of all before it.
+    pub fn merge_batch<'a>(rows: impl Iterator<Item = &'a Self> + Clone) -> Self {
+        const AT_ONCE: usize = 8;
+        if rows.clone().nth(2).is_none() || rows.clone().any(|it| !it.aliases.is_empty()) {
+            let mut merged = Self::default();
+            rows.for_each(|it| merged.merge_in(it));
+            return merged;
+        }
+        let mut parts = Vec::<Self>::new();
+        for (place, row) in rows.clone().enumerate() {
+            parts.resize_with(place / AT_ONCE + 1, Self::default);
+            let part = &mut parts[place / AT_ONCE];
+            if !row.runs.is_empty() {
+                part.merge_dots(row);
+            }
+            part.merge_receipts(row);
+        }
+        Self::merge_all(&mut parts).with_burials_of(rows)
     }
 
     /// What a replica does with a delta: it [merges, keeping both](Self::merge_keeping_both) of two writes with the same dots, and
@@ -233,6 +257,11 @@ mod tests {
 
     /// Few dots, fields and times, so that they often meet.
     fn write(has_notes: bool) -> impl Strategy<Value = Row> {
+        write_in(has_notes, |field, _| field)
+    }
+
+    /// `field_of` chooses the field of some dots, given a random one.
+    fn write_in(has_notes: bool, field_of: fn(u8, Span) -> u8) -> impl Strategy<Value = Row> {
         let span = || {
             (1..4u64, 0..24u64, 1..4u64).prop_map(|(lane, start, units)| Span {
                 lane: Lane(lane << 40),
@@ -251,7 +280,7 @@ mod tests {
             is_amended,
             name: None,
         });
-        let kinds = 0..if has_notes { 12 } else { 10 };
+        let kinds = 0..if has_notes { 14 } else { 10 };
         (
             kinds,
             b'a'..b'e',
@@ -259,7 +288,8 @@ mod tests {
             span(),
             prop::option::weighted(0.9, stamp),
         )
-            .prop_map(|(kind, field, span, other, stamp)| {
+            .prop_map(move |(kind, field, span, other, stamp)| {
+                let field = if kind < 9 { field_of(field, span) } else { field };
                 let (field, timestamp, value) = (&[field], Timestamp(other.start % 3), b"5");
                 let row = match kind {
                     0..6 => Row::live(field, span),
@@ -267,6 +297,8 @@ mod tests {
                     8 => Row::superseding(field, span),
                     9 => Row::killing([span]),
                     10 => Context::of(&Row::killing([span])).burying([&field[..]].into_iter()),
+                    11 => (Context::of(&Row::killing([span])).burying([&field[..]].into_iter())).expecting(),
+                    12 => Context::of(&Row::killing([span]).merge(&Row::live(field, other))).expecting(timestamp),
                     _ => Row::aliasing(&[
                         &[span],
                         &[Span {
@@ -318,6 +350,18 @@ mod tests {
             prop_assert_eq!(&merged, &other.merge(&one));
             prop_assert_eq!((one.has_merged(&other), merged.has_merged(&other)), (merged == one, true));
             prop_assert_eq!(Row::decode(&merged.encode()), Ok(merged));
+        }
+
+        #[test]
+        fn a_batch_merges_as_its_rows_would_one_by_one(
+            // Burials end a dot that was issued twice, or not, by the order of the merges.
+            mut writes in vec(write_in(true, |_, it| b'a' + (it.lane.0 >> 40) as u8), 1..60),
+            has_twins: bool,
+        ) {
+            writes.retain(|it| has_twins || it.aliases.is_empty());
+            let rows = Vec::from_iter(writes.chunks_mut(2).map(Row::merge_all));
+            let expected = rows.iter().fold(Row::default(), |all, it| all.merge(it));
+            prop_assert_eq!(Row::merge_batch(rows.iter()), expected);
         }
 
         #[test]

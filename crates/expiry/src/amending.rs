@@ -35,13 +35,18 @@ impl Belief {
     pub fn of(copy: &Row, delta: &Row) -> Self {
         let (copy, delta) = (&*copy.hiding_moves(), &*delta.hiding_moves());
         let own = lines(delta).next().map(|(_, it)| it);
-        let mut left = lines(copy).filter(|(dots, it)| {
+        let is_left = |(dots, it): &(Span, Stamp)| {
             own.is_none_or(|own| own.born == it.born.or(Some(it.made))) && !delta.has_seen(*dots)
-        });
+        };
+        let rank = |(_, it): (Span, Stamp)| (own.is_none_or(|own| it.made < own.made), it.made);
+        let better = |best: Option<_>, line| match best.map(rank) < Some(rank(line)) && is_left(&line) {
+            true => Some(line),
+            false => best,
+        };
         // A busy cart's oldest lines are being removed elsewhere all the time. Any that came before the write would satisfy its review.
         let beside = match copy.run_count() > Row::FEW_RUNS {
-            true => left.max_by_key(|(_, it)| (own.is_none_or(|own| it.made < own.made), it.made)),
-            false => left.next(),
+            true => lines(copy).fold(None, better),
+            false => lines(copy).find(is_left),
         };
         Self {
             has_a_deadline: copy.has_line(DEADLINE),

@@ -9,7 +9,7 @@
 use super::{Burials, put_dots, take_dots};
 use crate::dots::Dots;
 use crate::encoding::{Malformed, put, take};
-use crate::row::Stage;
+use crate::row::{DEAD, Stage};
 use crate::{Context, Row, Timestamp};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
@@ -38,11 +38,19 @@ impl Causes {
 
     /// What is left of them in a row.
     pub fn beside(&self, row: &Row) -> Option<Box<Self>> {
-        let [seen, ended] = [Stage::Live, Stage::Superseded].map(|it| row.dots_from(it));
+        let short_of = |stage, dots| {
+            let states = row.states_among(dots);
+            let short = states.filter(|(_, it)| it.is_none_or(|it| row.stage(it) < stage));
+            Dots::from_iter(short.map(|it| it.0))
+        };
+        let mut to_come = short_of(Stage::Live, &self.to_come);
+        if !to_come.is_empty() && !row.aliases.is_empty() {
+            to_come = to_come.without(&row.with_twins(&row.dots_from(Stage::Live)));
+        }
         let left = Self {
             since: self.since,
-            to_come: self.to_come.without(&row.with_twins(&seen)),
-            to_end: self.to_end.without(&ended),
+            to_come,
+            to_end: short_of(Stage::Superseded, &self.to_end),
         };
         left.unless_empty()
     }
@@ -72,18 +80,22 @@ impl Causes {
 impl Context {
     /// What an edit that began at this `time` saves beside its delta, if its replicas may lack some of these dots.
     pub fn expecting(&self, time: Timestamp) -> Row {
-        let dots = self.dots();
-        let to_end = dots.dots_from(Stage::Dead);
+        let seen = |as_dead| {
+            let runs = self.row.runs.iter();
+            Dots::from_iter(runs.filter_map(|it| ((it.state == DEAD) == as_dead).then_some(it.span)))
+        };
         let causes = Causes {
             since: time,
-            to_come: dots.dots_from(Stage::Live).without(&to_end),
-            to_end,
+            to_come: seen(false),
+            to_end: seen(true),
         };
         let burials = Burials {
             causes: causes.unless_empty(),
             ..Burials::default()
         };
-        Row::default().with_burials(burials)
+        Row {
+ burials: burials.into(),
+ ..Row::default() }
     }
 }
 

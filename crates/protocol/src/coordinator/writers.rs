@@ -839,8 +839,7 @@ pub(super) fn pack(key: &Key, level: Level, writers: &[Writer]) -> SharedDelta {
     let causes = writers.iter().filter_map(|it| it.causes.as_deref());
     let deadlines = (writers.iter()).filter_map(|it| Some(&it.renewing.as_ref()?.delta));
     let parts = writers.iter().map(|it| &it.delta).chain(deadlines);
-    let mut delta = Row::default();
-    (parts.chain(flags).chain(causes)).for_each(|it| delta.merge_in(it));
+    let delta = Row::merge_batch(parts.chain(flags).chain(causes));
 
     let version = |writer: &Writer| {
         Some((

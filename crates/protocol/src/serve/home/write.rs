@@ -103,9 +103,7 @@ pub(super) fn join(save: &mut Save, riders: &mut [Rider]) {
             joint.issuers_dead = joint.issuers_dead.merge(&delta.issuers_dead);
         }
     }
-    let row = Row::merge_all(&mut Vec::from_iter(
-        riders.iter().map(|it| it.row().clone()),
-    ));
+    let row = Row::merge_batch(riders.iter().map(Rider::row));
     joint.parcel.row = row.encode().into();
     save.delta = SharedDelta::new(joint, row);
     save.reported.sort_unstable();
