@@ -298,7 +298,7 @@ mod tests {
                     9 => Row::killing([span]),
                     10 => Context::of(&Row::killing([span])).burying([&field[..]].into_iter()),
                     11 => (Context::of(&Row::killing([span])).burying([&field[..]].into_iter())).expecting(),
-                    12 => Context::of(&Row::killing([span]).merge(&Row::live(field, other))).expecting(timestamp),
+                    12 => Context::of(&Row::killing([span]).merge(&Row::live(field, other))).expecting(Timestamp(1)),
                     _ => Row::aliasing(&[
                         &[span],
                         &[Span {
