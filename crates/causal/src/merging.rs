@@ -289,7 +289,11 @@ mod tests {
             prop::option::weighted(0.9, stamp),
         )
             .prop_map(move |(kind, field, span, other, stamp)| {
-                let field = if kind < 9 { field_of(field, span) } else { field };
+                let field = if kind < 9 {
+                    field_of(field, span)
+                } else {
+                    field
+                };
                 let (field, timestamp, value) = (&[field], Timestamp(other.start % 3), b"5");
                 let row = match kind {
                     0..6 => Row::live(field, span),
@@ -297,8 +301,10 @@ mod tests {
                     8 => Row::superseding(field, span),
                     9 => Row::killing([span]),
                     10 => Context::of(&Row::killing([span])).burying([&field[..]].into_iter()),
-                    11 => (Context::of(&Row::killing([span])).burying([&field[..]].into_iter())).expecting(),
-                    12 => Context::of(&Row::killing([span]).merge(&Row::live(field, other))).expecting(Timestamp(1)),
+                    11 => (Context::of(&Row::killing([span])).burying([&field[..]].into_iter()))
+                        .expecting(),
+                    12 => Context::of(&Row::killing([span]).merge(&Row::live(field, other)))
+                        .expecting(Timestamp(1)),
                     _ => Row::aliasing(&[
                         &[span],
                         &[Span {

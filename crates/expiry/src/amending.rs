@@ -39,10 +39,11 @@ impl Belief {
             own.is_none_or(|own| own.born == it.born.or(Some(it.made))) && !delta.has_seen(*dots)
         };
         let rank = |(_, it): (Span, Stamp)| (own.is_none_or(|own| it.made < own.made), it.made);
-        let better = |best: Option<_>, line| match best.map(rank) < Some(rank(line)) && is_left(&line) {
-            true => Some(line),
-            false => best,
-        };
+        let better =
+            |best: Option<_>, line| match best.map(rank) < Some(rank(line)) && is_left(&line) {
+                true => Some(line),
+                false => best,
+            };
         // A busy cart's oldest lines are being removed elsewhere all the time. Any that came before the write would satisfy its review.
         let beside = match copy.run_count() > Row::FEW_RUNS {
             true => lines(copy).fold(None, better),

@@ -26,6 +26,8 @@ const MOST_BYTES_TOGETHER: usize = 32 << 20;
 /// Their memory is reserved already, and each further batch costs a round trip between data centers.
 const READS_AT_ONCE: usize = 256;
 const HINTS: usize = 4096;
+/// A row that has been large counts as such until it is this short.
+const SMALLEST_HINT: usize = SMALL_ROW_BYTES / 4 * 3;
 const LARGEST_LASTING_HINT: usize = 48 << 10;
 const READS_TO_FADE: usize = 4096;
 
@@ -58,14 +60,18 @@ impl SizeHints {
     }
 
     pub fn get(&self, key: &Key) -> Option<usize> {
+        self.stored(key).map(|it| it.max(SMALL_ROW_BYTES))
+    }
+
+    fn stored(&self, key: &Key) -> Option<usize> {
         let hint = self.slot(key).load(Relaxed);
         let size = (hint & Self::SIZE) as usize;
-        (hint ^ key.table_hash() <= Self::SIZE && size > SMALL_ROW_BYTES).then_some(size)
+        (hint ^ key.table_hash() <= Self::SIZE && size > SMALLEST_HINT).then_some(size)
     }
 
     /// A busy row shrinks and grows by turns, so a hint that costs little falls slowly.
     pub fn set(&self, key: &Key, bytes: usize) {
-        let hint = self.get(key);
+        let hint = self.stored(key);
         let lasting = hint.filter(|it| *it <= LARGEST_LASTING_HINT);
         let bytes = bytes.max(lasting.map_or(0, |it| it - it / READS_TO_FADE));
         if bytes > SMALL_ROW_BYTES || hint.is_some() {
@@ -240,8 +246,14 @@ mod tests {
             (0..reads).for_each(|_| hints.set(&key, bytes));
             hints.get(&key).unwrap_or(0)
         };
-        let reads = [(1, 7000), (1, 9000), (100, 4000), (1000, 4000)];
-        assert_eq!(reads.map(after), [0, 9000, 8800, 0]);
+        let reads = [
+            (1, 7000),
+            (1, 9000),
+            (100, 4000),
+            (9000, 7000),
+            (2000, 4000),
+        ];
+        assert_eq!(reads.map(after), [0, 9000, 8800, SMALL_ROW_BYTES, 0]);
         assert_eq!([(1, 1 << 20), (1, 4000)].map(after), [1 << 20, 0]);
     }
 }

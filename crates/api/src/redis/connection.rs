@@ -57,6 +57,7 @@ pub async fn serve_connection(
         needed: 1,
         oversize: None,
         has_ended: false,
+        has_more_to_read: false,
         request_memory: RequestMemory::new(client),
         pipeline: Pipeline::new(&environment),
         output: Output::new(),
@@ -71,7 +72,7 @@ pub async fn serve_connection(
         {
             connection.farewell = Some(Box::new(Farewell::begin()));
         }
-        connection.go_round(cx)
+        connection.take_turn(cx)
     });
     _ = rounds.await;
     if environment.writes_several_keys() {
@@ -101,6 +102,8 @@ struct Connection<'a> {
     oversize: Option<Oversize>,
     /// The client will send no more, but may be waiting for its replies.
     has_ended: bool,
+    /// The last round has started all the commands that it read, and may have left more in the socket.
+    has_more_to_read: bool,
     request_memory: RequestMemory<'a>,
 
     pipeline: Pipeline<'a>,
@@ -110,6 +113,19 @@ struct Connection<'a> {
 }
 
 impl Connection<'_> {
+    /// A round reads only so many bytes. With one round in a turn, edits with long contexts would get far less of a busy node than
+    /// the reads of other connections. The longer they then waited, the longer their cart and its contexts would grow.
+    fn take_turn(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        let scheduler = &self.environment.client.limits.scheduler;
+        loop {
+            let outcome = self.go_round(cx);
+            let goes_on = std::mem::take(&mut self.has_more_to_read) && outcome.is_pending();
+            if !goes_on || scheduler.is_turn_over() {
+                return outcome;
+            }
+        }
+    }
+
     fn go_round(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         if self.environment.client.presence.has_ended() {
             return Poll::Ready(Ok(()));
@@ -128,6 +144,7 @@ impl Connection<'_> {
         self.request_memory.take_turn(cx);
         let had_bytes = self.input.len();
         let read = self.read(cx);
+        let has_read = self.input.len() > had_bytes;
         // After the read, so that whatever was sent during a pause is covered by the look that follows it.
         let has_just_woken = self.pauses.was_paused(cx);
         self.was_paused |= has_just_woken;
@@ -220,6 +237,7 @@ impl Connection<'_> {
             timer.wake_at_next_look(cx.waker());
         }
 
+        self.has_more_to_read = has_read && !is_waiting && self.wants_input();
         // Nothing else would wake this task to read on, or to do what there is now room for.
         if (!is_waiting && (self.wants_input() || reads_again))
             || (!lacks_input && (has_gathered || sent.any))
@@ -257,7 +275,7 @@ impl Connection<'_> {
     }
 
     fn held(&self) -> usize {
-        self.pipeline.bytes + self.output.uncovered_bytes()
+        self.pipeline.bytes + self.output.uncovered_bytes() + self.output.kept_bytes()
     }
 
     fn wants_input(&self) -> bool {

@@ -14,6 +14,8 @@ use crate::listener::Stream;
 const KEPT_BYTES: usize = 2 << 10;
 /// One that has more replies to make keeps this much. Growing it again in each round took a hundredth of a busy node.
 const KEPT_WHILE_BUSY: usize = 16 << 10;
+/// Or a buffer of up to this size, while it sends a good part of that in each round. That counts against its budget.
+const KEPT_WHILE_FULL: usize = 2 << 20;
 /// A reply of up to this size needs no permit of its own.
 const SMALL_REPLY_BYTES: usize = 16 << 10;
 
@@ -23,6 +25,8 @@ pub struct Output {
     pub buffer: Reply,
     /// How much of the buffer has been sent. It is removed once it is half, so no byte is moved often.
     sent: usize,
+    /// The size of a large buffer that is kept.
+    kept: usize,
     covers: VecDeque<Cover>,
     /// The buffer's last byte is kept back, and does not count as waiting.
     pub keeps_last_byte: bool,
@@ -45,6 +49,7 @@ impl Output {
         Self {
             buffer: Reply::new(Protocol::Resp2),
             sent: 0,
+            kept: 0,
             covers: VecDeque::new(),
             keeps_last_byte: false,
         }
@@ -66,6 +71,11 @@ impl Output {
     pub fn uncovered_bytes(&self) -> usize {
         self.len()
             .saturating_sub(self.covers.iter().map(|cover| cover.permit.bytes()).sum())
+    }
+
+    /// What is free of a large buffer that it keeps.
+    pub fn kept_bytes(&self) -> usize {
+        self.kept.saturating_sub(self.len())
     }
 
     /// The last reply has so many bytes, and its permit stays with it if that is many.
@@ -101,12 +111,16 @@ impl Output {
     /// For a connection that has no command under way.
     pub fn shrink(&mut self) {
         self.buffer.bytes.shrink_to(KEPT_BYTES);
+        self.kept = 0;
     }
 
     fn remove_sent(&mut self) {
         let sent = std::mem::take(&mut self.sent);
         self.buffer.bytes.drain(..sent);
-        self.buffer.bytes.shrink_to(KEPT_WHILE_BUSY.max(self.len()));
+        let capacity = self.buffer.bytes.capacity();
+        let is_in_use = (KEPT_WHILE_BUSY + 1..=KEPT_WHILE_FULL.min(16 * sent)).contains(&capacity);
+        self.kept = if is_in_use { capacity } else { 0 };
+        (self.buffer.bytes).shrink_to(KEPT_WHILE_BUSY.max(self.kept).max(self.len()));
         self.covers.retain_mut(|Cover { permit, end }| {
             *end = end.saturating_sub(sent);
             permit.resize(permit.bytes().min(*end));

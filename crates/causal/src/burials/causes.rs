@@ -82,7 +82,9 @@ impl Context {
     pub fn expecting(&self, time: Timestamp) -> Row {
         let seen = |as_dead| {
             let runs = self.row.runs.iter();
-            Dots::from_iter(runs.filter_map(|it| ((it.state == DEAD) == as_dead).then_some(it.span)))
+            Dots::from_iter(
+                runs.filter_map(|it| ((it.state == DEAD) == as_dead).then_some(it.span)),
+            )
         };
         let causes = Causes {
             since: time,
@@ -94,8 +96,9 @@ impl Context {
             ..Burials::default()
         };
         Row {
- burials: burials.into(),
- ..Row::default() }
+            burials: burials.into(),
+            ..Row::default()
+        }
     }
 }
 

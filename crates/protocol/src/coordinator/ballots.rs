@@ -13,6 +13,7 @@ use smallvec::smallvec;
 
 use super::back_off::{BackOff, Name};
 use super::readers::{Apart, Asker, Party, Reader, Readers, Watch, hindrance_of};
+use super::spacing::{self, Spacing};
 use super::{Desk, Progress, UnderWay, Unwanted, causes, support};
 use crate::idempotency::IdempotencyId;
 use crate::local::Local;
@@ -40,6 +41,7 @@ pub(super) struct Ballots {
     /// By the hashes of their keys, where the readers of one departure are: in which ballot, and at which place.
     places: Map<u64, (usize, usize)>,
     back_off: BackOff,
+    spacing: Spacing,
     /// How many are in lines or ballots, or have gone on.
     readers: usize,
     /// How many requests under way have some of those.
@@ -117,15 +119,17 @@ impl Ballots {
     /// Those that may leave now. Each must become a [`Balloting`].
     pub fn take_drafts(&mut self, local: &mut Local) -> Vec<Draft> {
         let mut drafts = Vec::new();
-        let is_idle = self.waiting.is_empty() && !self.back_off.is_holding();
+        let is_idle =
+            self.waiting.is_empty() && !self.back_off.is_holding() && self.spacing.is_idle();
         if self.arriving.is_empty() && is_idle || !local.peers.has_heard_all() {
             return drafts;
         }
         self.readers += self.arriving.len();
         let mut released = Vec::new();
         self.back_off.release(local.now, &mut released);
-        let admitted =
-            (self.arriving.drain(..)).filter_map(|it| self.back_off.admit(local.now, it));
+        self.spacing.release(local.real_now, &mut self.arriving);
+        let admitted = (self.arriving.drain(..))
+            .filter_map(|it| self.back_off.admit(local.now, self.spacing.admit(it)?));
         for reader in released.into_iter().chain(admitted) {
             let ring = local.view.ring();
             let owners = ring.owners_of(ring.owner_set(local.partition_of(&reader.key)));
@@ -149,6 +153,7 @@ impl Ballots {
                     left -= 1;
                 }
                 self.places.clear();
+                (drafts[first..].iter()).for_each(|it| self.space_out(local, it));
                 let line = self.lines.get_mut(&owners).expect("it had readers");
                 (line.readers, line.last_left) = (readers, local.now);
                 line.under_way += (drafts.len() - first) as u32;
@@ -214,6 +219,16 @@ impl Ballots {
         draft.room -= weight;
         draft.subjects.push(subject);
         draft.parties.push(smallvec![reader]);
+    }
+
+    fn space_out(&mut self, local: &mut Local, draft: &Draft) {
+        let (_, has_own_copies) = draft.seat;
+        let busy = (draft.parties.iter()).filter(|it| it.len() >= spacing::LEAST_READERS);
+        let may_wait = has_own_copies && local.settings.reads != Reads::Local;
+        for party in busy.filter(|_| may_wait) {
+            let bytes = local.store.row_bytes(&party[0].key).unwrap_or(0);
+            self.spacing.note(local.real_now, &party[0], bytes);
+        }
     }
 
     fn tidy(&mut self, owners: u32) {

@@ -22,6 +22,7 @@ mod relaying;
 mod renewing;
 mod repairs;
 mod size_check;
+mod spacing;
 mod stamping;
 mod stripping;
 mod unheard;
