@@ -329,3 +329,28 @@ fn a_patch_that_overtakes_its_base_has_the_row_asked_for_whole() {
     assert!(cluster.says(first).ends_with(", 2 mug"));
     cluster.finish();
 }
+
+#[test]
+fn a_busy_carts_ballots_are_the_fewer_the_longer_its_row_is() {
+    let questions = |lines: usize| {
+        let (key, (mut cluster, [a, ..])) = (cart("k"), three());
+        let mut write = everywhere("mug");
+        (write.changes).extend((0..lines).map(|it| Change::Add(format!("{it:0100}"), 1)));
+        cluster.save(a, &key, write);
+        let questions = cluster.count(|item| item.asks_for_read());
+        for _ in 0..100 {
+            for _ in 0..5 {
+                let read = cartwheel_protocol::Read::of(key.clone());
+                cluster.begin_unrecorded(a, cartwheel_protocol::Request::Read(read.into()));
+            }
+            cluster.run_for(millis(1));
+        }
+        cluster.run_for(millis(50));
+        let replies = std::iter::from_fn(|| cluster.take_unrecorded());
+        let found = replies.filter(|(_, it)| matches!(it, Reply::Found(_)));
+        assert_eq!(found.count(), 500);
+        questions.get()
+    };
+    let [short, long] = [5, 200].map(questions);
+    assert!(short > 50 && long < 20, "{short} and {long} questions");
+}
