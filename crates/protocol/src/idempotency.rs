@@ -48,6 +48,15 @@ const _: () = assert!((NAMING_PERIOD_MS as u128) < crate::timing::retries::RECOR
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct IdempotencyId(pub [u8; 12]);
 
+impl IdempotencyId {
+    /// It sorts as the id does, and faster.
+    pub fn number(self) -> u128 {
+        let mut bytes = [0; 16];
+        bytes[4..].copy_from_slice(&self.0);
+        u128::from_be_bytes(bytes)
+    }
+}
+
 /// What all attempts at one write have in common.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct KeyedRequest {

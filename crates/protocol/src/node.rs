@@ -188,6 +188,7 @@ impl Node {
             local.follow_level();
             let awaits_volumes = local.awaits_volumes();
             (local.store).sweep_receipts(|it| local.partitions.everywhere.through(it));
+            local.store.undo_bales(local.pacer.is_strained());
             local.store.age_receipts(local.now, || {
                 let is_missed = |it: &NodeId| {
                     *it != local.me

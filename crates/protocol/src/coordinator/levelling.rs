@@ -1,14 +1,19 @@
 //! The readers who wait while a key's copies are brought [level](Levelling).
 
+use std::time::Duration;
+
 use super::readers::{Party, Reader};
 use super::{Desk, Progress, UnderWay};
 use crate::local::Local;
 use crate::serve::{Levelling, Reading};
+use crate::time::millis;
 use crate::timing::read::LEVELLING_PATIENCE;
 use crate::{Map, Time};
 
 /// This node fetches, and then gives. A ballot that was under way meanwhile may cost one more.
 const MOST_WAITS: u8 = 3;
+/// By then the links of a healed cut have all come back, and replayed what it lost.
+const REPLAY: Duration = millis(50);
 
 /// By the hashes of their keys.
 #[derive(Default)]
@@ -17,15 +22,26 @@ pub(super) struct Levellings {
     pub readers: usize,
     /// Those that have just failed, as they will while a disk is full.
     resting: Map<u64, Time>,
-}
-
-impl Levellings {
-    pub fn tick(&mut self, now: Time) {
-        self.resting.retain(|_, until| now < *until);
-    }
+    /// When the last warm-up began that has had one ahead of the readers.
+    last_ahead: Option<Time>,
 }
 
 impl Desk {
+    pub(super) fn tick_levellings(&mut self, local: &mut Local) {
+        let all = &mut self.levellings;
+        all.resting.retain(|_, until| local.now < *until);
+        if let Some((began, _)) = local.peers.warming_up()
+            && local.now - began >= REPLAY
+            && all.last_ahead.replace(began) != Some(began)
+            && let rows = local.store.rows_with_many_recent_receipts()
+            && !rows.is_empty()
+        {
+            let id = local.new_id();
+            let levelling = Levelling::ahead(local.now, id, rows);
+            (self.reads.going_on).push((id, UnderWay::Levelling(None, levelling.into())));
+        }
+    }
+
     /// Gives the party back, unless it is to wait.
     pub(super) fn level(
         &mut self,
@@ -42,8 +58,8 @@ impl Desk {
         };
         let waiting = all.waiting.entry(key.table_hash()).or_insert_with(|| {
             let id = local.new_id();
-            let levelling = Levelling::new(&mut local.turn(), id, key.clone(), legs);
-            let request = UnderWay::Levelling(key.table_hash(), levelling.into());
+            let levelling = Levelling::new(local.now, id, legs);
+            let request = UnderWay::Levelling(Some(key.table_hash()), levelling.into());
             self.reads.going_on.push((id, request));
             Vec::new()
         });
@@ -61,11 +77,14 @@ impl Desk {
     pub(super) fn go_on_levelling(
         &mut self,
         local: &mut Local,
-        hash: u64,
+        hash: Option<u64>,
         levelling: &mut Levelling,
     ) -> Progress {
         let Some(is_level) = levelling.advance(&mut local.turn(), &mut self.wake) else {
             return Progress::UnderWay;
+        };
+        let Some(hash) = hash else {
+            return Progress::Done;
         };
         if !is_level {
             (self.levellings.resting).insert(hash, local.now + LEVELLING_PATIENCE);

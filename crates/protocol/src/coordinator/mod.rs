@@ -90,8 +90,8 @@ pub(crate) struct Coordinator {
 enum UnderWay {
     Ballot(Box<Balloting>),
     Read(Box<Readers>),
-    /// With the hash of its key.
-    Levelling(u64, Box<Levelling>),
+    /// With the hash of its key, unless it is ahead of all readers.
+    Levelling(Option<u64>, Box<Levelling>),
     Write(Due, Box<Writing>),
     Hold(Box<Holding>),
     Inspection(Ticket, Box<Inspection>),
@@ -407,7 +407,7 @@ impl Coordinator {
     pub fn tick(&mut self, local: &mut Local) {
         let desk = &mut self.desk;
         desk.recounts.tick(local);
-        desk.levellings.tick(local.now);
+        desk.tick_levellings(local);
         desk.relayed.tick(local, &mut desk.reads);
         desk.size_checks.tick(local, &mut desk.write_convoys);
         desk.looks.tick(local, &mut desk.write_convoys);

@@ -3,6 +3,7 @@
 //! ```text
 //! '!'                                          for some hours after this node has proved a revert, how many actors it had had
 //! '#' number:8                                 one of the last actors that this node has drawn
+//! 'J' generation:4 partition:2 id:12           a bale of the entries that belong under 'j', from that one on
 //! 'U'                                          the branches into which rows are being unloaded
 //! 'U' partition:2                              the place in the log of changed keys at which that last ended
 //! 'a'                                          1, until the leaves that an audit grew are all stored
@@ -47,6 +48,7 @@ use crate::idempotency::IdempotencyId;
 
 pub const REVERTED: &[u8] = b"!";
 pub const ACTORS: u8 = b'#';
+pub const BALES: u8 = b'J';
 pub const UNLOADING: u8 = b'U';
 pub const AUDITING: &[u8] = b"a";
 pub const FEED: u8 = b'b';
@@ -270,6 +272,16 @@ pub fn attempts(generation: u32, partition: Partition, id: IdempotencyId) -> [u8
     entry[5..7].copy_from_slice(&partition.0.to_be_bytes());
     entry[7..].copy_from_slice(&id.0);
     entry
+}
+
+pub fn bale(generation: u32, partition: Partition, first: IdempotencyId) -> Bytes {
+    join(BALES, &[&attempts(generation, partition, first)[1..]])
+}
+
+pub fn parts_of_bale(entry: &[u8]) -> Option<(u32, Partition)> {
+    let (generation, rest) = entry.get(1..)?.split_first_chunk()?;
+    let partition = Partition(u16::from_be_bytes(*rest.first_chunk()?));
+    Some((u32::from_be_bytes(*generation), partition))
 }
 
 pub fn receipts(cluster: &Layout, generation: u32, key: &Key, first: Dot) -> Bytes {

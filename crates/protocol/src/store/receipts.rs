@@ -4,6 +4,7 @@
 //! A node has no clock that outlasts a crash, so both are filed by generation instead of by time: a new generation begins after
 //! each spell of running, lookups try the last two, and older ones are dropped whole. So are those of a row that was let go.
 
+mod bales;
 mod filter;
 mod recent;
 #[cfg(test)]
@@ -17,18 +18,25 @@ use cartwheel_causal::{Dot, Dots, Row, Span};
 use cartwheel_ring::{Key, Partition};
 use smallvec::SmallVec;
 
+pub(super) use self::bales::Bales;
+use self::bales::{Baling, LEAST_IN_BALE};
 use self::filter::Filter;
+pub(crate) use self::recent::BUSY_ROW;
 use self::recent::Filed;
 pub(super) use self::recent::RecentReceipts;
-use super::{Digest, Keyed, Store, StoreUnavailable, layout};
-use crate::Time;
+use super::{Digest, Keyed, RowId, Store, StoreUnavailable, layout};
 use crate::idempotency::{self, IdempotencyId, LATEST, MAX_IN_CONTEXT, Receipt, Receipts};
 use crate::timing::retries::{AGEING_STEP, RECORD_LIFE, SLOW_AGEING_STEP};
+use crate::{Level, Time};
 
 /// Attempts remembered under one idempotency key. A later one is still made an alias of these.
 const MAX_ATTEMPTS: usize = 64;
 /// Consecutive receipts that come together share an entry, up to this many.
 const MAX_IN_ENTRY: usize = 32;
+/// Those that come apart do, up to this many. Each has the entry written again.
+const JOINED: usize = 16;
+/// The filters' blocks are fetched from main memory so many ids ahead.
+const FETCHED_AHEAD: usize = 8;
 /// Reading past so many receipts costs about as much as beginning another scan.
 const WORTH_A_SEEK: u64 = 64;
 const STEPS_PER_GENERATION: u32 = RECORD_LIFE.as_secs().div_ceil(AGEING_STEP.as_secs()) as u32 + 1;
@@ -86,13 +94,13 @@ impl Store {
             self.filters.kept[place] = (!self.staging.has_any_in(&from, &until)?)
                 .then(|| Filter::new(self.filters.bytes_each));
         }
-        Ok(())
+        self.restore_bales()
     }
 
     /// What is kept in memory of receipts and their ids.
     pub(super) fn receipt_bytes(&self) -> usize {
         let filters = self.filters.kept.iter().flatten().map(Filter::bytes);
-        self.recent_receipts.bytes() + filters.sum::<usize>()
+        self.recent_receipts.bytes() + self.bales.bytes() + filters.sum::<usize>()
     }
 
     /// To be called at each beat, with the last batch of each partition that every other owner has.
@@ -131,10 +139,11 @@ impl Store {
             if filter.as_ref().is_some_and(|it| !it.may_have(id)) {
                 continue;
             }
-            if let Some(stored) = self
-                .staging
-                .get(&layout::attempts(generation, partition, id))?
-            {
+            let stored = match self.bales.get((generation, partition, id)) {
+                Some((_, baled)) => Some(Bytes::copy_from_slice(baled)),
+                None => (self.staging).get(&layout::attempts(generation, partition, id))?,
+            };
+            if let Some(stored) = stored {
                 return idempotency::unpack_attempts(id, &stored)
                     .ok_or_else(|| self.staging.damaged(UNDECODABLE));
             }
@@ -150,22 +159,30 @@ impl Store {
         receipts: &Receipts,
     ) -> Result<Row, StoreUnavailable> {
         let (key, partition) = (&self.nameless(key), self.layout.partition_of(key));
+        let id_of = |it: &Receipt| it.request.id;
         let mut by_id = SmallVec::<[_; 1]>::from_iter(receipts.values());
-        by_id.sort_by_key(|it| it.request.id);
-        let groups = || by_id.chunk_by(|a, b| a.request.id == b.request.id);
+        by_id.sort_unstable_by_key(|it| (id_of(it).number(), it.dot));
+        let groups = || by_id.chunk_by(|a, b| id_of(a) == id_of(b));
         let own = self.row(key);
         // It goes on past what is cold, so that all of that is waited for together.
         let (mut found, mut outcome) = (Vec::new(), Ok(()));
         for (place, group) in groups().enumerate() {
-            match self.attempts(partition, group[0].request.id) {
+            if let Some(later) = by_id.get(place + FETCHED_AHEAD) {
+                (self.filters.kept.iter().flatten()).for_each(|it| it.warm(id_of(later)));
+            }
+            match self.attempts(partition, id_of(group[0])) {
                 Ok(known) if known.is_empty() => {}
                 Ok(known) => found.push((place, known)),
                 Err(cold) => outcome = Err(cold),
             }
         }
-        let (own, mut found) = (outcome.and(own)?, found.into_iter().peekable());
+        let own = outcome.and(own)?;
 
-        let (generation, mut aliases) = (self.age.generation(), Vec::new());
+        let is_bulk = by_id.len() >= found.len() + LEAST_IN_BALE
+            && self.feed.level >= Some(Level::V14)
+            && self.bales.has_room();
+        let (mut found, mut baling) = (found.into_iter().peekable(), Baling::default());
+        let mut aliases = Vec::new();
         for (place, group) in groups().enumerate() {
             let known = found.next_if(|it| it.0 == place).unwrap_or_default().1;
             if known.len() + group.len() > 1 {
@@ -173,37 +190,74 @@ impl Store {
                     known.iter().chain(group.iter().copied()),
                 ));
             }
-            let mut all = SmallVec::<[_; 1]>::from_iter(&known);
-            all.retain(|it| it.dot != Receipt::UNNUMBERED);
-            let before = all.len();
-            for receipt in group {
-                if all.len() < MAX_ATTEMPTS && !all.contains(receipt) {
-                    all.push(receipt);
-                }
-            }
-            if all.len() > before {
-                let id = group[0].request.id;
-                let entry = layout::attempts(generation, partition, id);
-                (self.staging).set_copy(&entry, Some(&idempotency::pack_attempts(&all)));
-                self.filters.kept[0].iter_mut().for_each(|it| it.add(id));
+            let baling = (is_bulk && known.is_empty()).then_some(&mut baling);
+            self.file_by_id(partition, (&known, group), baling);
+        }
+        self.store_bale(partition, baling);
+        self.file_by_dot(key, own.receipts(), receipts.values());
+        self.has_receipts = true;
+        Ok(Row::merge_all(&mut aliases))
+    }
+
+    /// Adds some receipts with one id to those that are `known` under it.
+    fn file_by_id(
+        &mut self,
+        partition: Partition,
+        (known, new): (&[Receipt], &[&Receipt]),
+        baling: Option<&mut Baling>,
+    ) {
+        let mut all = SmallVec::<[_; 2]>::new();
+        all.extend(known.iter().filter(|it| it.dot != Receipt::UNNUMBERED));
+        let before = all.len();
+        for receipt in new {
+            if all.len() < MAX_ATTEMPTS && !all.contains(receipt) {
+                all.push(receipt);
             }
         }
-        let is_new = |it: &Receipt| !own.receipts().contains(it.dot);
+        if all.len() == before {
+            return;
+        }
+        let (generation, id) = (self.age.generation(), new[0].request.id);
+        self.filters.kept[0].iter_mut().for_each(|it| it.add(id));
+        let value = idempotency::pack_attempts(&all);
+        if let Some(baling) = baling {
+            return baling.add(id, &value);
+        }
+        if before > 0
+            && let Some((bale, _)) = self.bales.get((generation, partition, id))
+        {
+            self.undo_bale(bale);
+        }
+        (self.staging).set_copy(&layout::attempts(generation, partition, id), Some(&value));
+    }
+
+    /// Files those that are not `held`. One that comes by itself to a busy row joins the entry of those before it, which mostly is
+    /// in no table yet.
+    fn file_by_dot(&mut self, key: &Key, held: &Dots, receipts: &[Receipt]) {
+        let (row, generation) = (self.id_of(key), self.age.generation());
+        let is_new = |it: &Receipt| !held.contains(it.dot);
         let follows =
             |a: &Receipt, b: &Receipt| a.dot.span().bound() == b.dot && is_new(a) == is_new(b);
-        let runs = (receipts.values().chunk_by(follows)).filter(|run| is_new(&run[0]));
+        let runs = (receipts.chunk_by(follows)).filter(|run| is_new(&run[0]));
         let mut new = SmallVec::<[_; 1]>::new();
         for run in runs.flat_map(|run| run.chunks(MAX_IN_ENTRY)) {
-            let entry = layout::receipts(&self.layout, generation, key, run[0].dot);
-            self.staging.set(entry, Some(idempotency::pack(run)));
+            let room = MAX_IN_ENTRY - run.len();
+            let count = (run[0].dot.counter as usize % JOINED).min(room);
+            let earlier = (self.recent_receipts).just_before(row, run[0].dot, count, held);
+            let first = earlier.first().copied().unwrap_or(&run[0]).dot;
+            let entry = layout::receipts(&self.layout, generation, key, first);
+            let value = idempotency::pack(earlier.into_iter().chain(run));
+            self.staging.set(entry, Some(value));
             new.extend(run);
         }
         if !new.is_empty() {
-            let row = self.id_of(key);
             (self.recent_receipts).note_filed(row, &new, self.staging.filling_batch());
         }
-        self.has_receipts = true;
-        Ok(Row::merge_all(&mut aliases))
+    }
+
+    /// The busiest last.
+    pub fn rows_with_many_recent_receipts(&self) -> Vec<RowId> {
+        self.recent_receipts.busy_rows()
     }
 
     /// Whether this very receipt is known, with no search of the disk, to have been filed.
@@ -214,6 +268,16 @@ impl Store {
     /// All the receipts of a key that were filed after a batch, if they are in memory.
     pub fn receipts_after(&self, key: &Key, batch: Option<u64>) -> Option<&[Filed]> {
         self.recent_receipts.after(self.id_of(key), batch?)
+    }
+
+    /// Keeps the latest receipts that a reader has fetched from other nodes, for the next one's context.
+    pub fn note_heard_receipts(&mut self, key: &Key, receipts: &Receipts) {
+        self.recent_receipts.note_heard(self.id_of(key), receipts);
+    }
+
+    pub fn heard_receipts(&mut self, key: &Key, wanted: &Dots) -> Receipts {
+        let heard = self.recent_receipts.heard(self.id_of(key));
+        heard.map(|it| it.only(wanted)).unwrap_or_default()
     }
 
     /// For a reader who has seen this `row` alone: its latest receipts, but for those up to the batch that is `everywhere`.
@@ -384,12 +448,18 @@ impl Store {
         self.age.steps = self.age.steps.saturating_add(1);
         self.age.step_began = Some(now);
         if self.age.steps.is_multiple_of(STEPS_PER_GENERATION) {
-            for tag in [layout::ATTEMPTS, layout::RECEIPTS, layout::OLD_RECORDS] {
+            for tag in [
+                layout::ATTEMPTS,
+                layout::BALES,
+                layout::RECEIPTS,
+                layout::OLD_RECORDS,
+            ] {
                 let [from, until] =
                     [0, self.age.generation() - 1].map(|it| layout::generation(tag, it));
                 self.staging.drop_range(from, until);
             }
             self.recent_receipts.forget();
+            self.bales.drop_before(self.age.generation() - 1);
             let new = Filter::new(self.filters.bytes_each);
             self.filters.kept = [Some(new), self.filters.kept[0].take()];
         }

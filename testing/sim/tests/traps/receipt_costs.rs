@@ -4,15 +4,17 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use cartwheel_checker::{Read, Request, Write};
-use cartwheel_sim::{Cluster, Host, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Host, add, cart, millis, seconds};
 
 use crate::known_issues::{add_alone, cluster_of};
+use crate::sharing::strict;
+use crate::{neighbours, nine};
 
 const A: Host = 0;
 const C: Host = 2;
 
 /// The bytes that requests make nodes send each other during `work`.
-pub fn bytes_sent(cluster: &mut Cluster, work: impl FnOnce(&mut Cluster)) -> usize {
+fn bytes_sent(cluster: &mut Cluster, work: impl FnOnce(&mut Cluster)) -> usize {
     let total = Rc::new(Cell::new(0));
     let counted = total.clone();
     cluster.watch(move |item| {
@@ -25,40 +27,113 @@ pub fn bytes_sent(cluster: &mut Cluster, work: impl FnOnce(&mut Cluster)) -> usi
 }
 
 #[test]
-fn reads_at_a_heal_compare_a_carts_idempotency_keys_once() {
-    let [one, many] = [1, 10].map(|reads| {
-        let (key, mut cluster) = (cart("k"), cluster_of(1));
-        cluster.isolate(&[C]);
-        for number in 0..1000 {
-            for (side, id) in [(A, number), (C, 1000 + number)] {
-                let idempotency_key = Some(id);
-                cluster.save(
-                    side,
-                    &key,
-                    Write {
-                        idempotency_key,
-                        ..add_alone("mug")
-                    },
-                );
-            }
+fn a_read_in_a_cut_costs_no_more_for_the_carts_idempotency_keys() {
+    let [plain, keyed] = [false, true].map(|has_keys| {
+        let (key, mut cluster) = (cart("k"), cluster_of(3));
+        let owner = cluster.owners(&key)[2];
+        let side = Vec::from_iter(
+            cluster
+                .hosts()
+                .filter(|it| cluster.dc(*it) == cluster.dc(owner)),
+        );
+        cluster.isolate(&side);
+        cluster.run_for(seconds(5));
+        for number in 0..48 {
+            let idempotency_key = has_keys.then_some(number);
+            cluster.save(
+                owner,
+                &key,
+                Write {
+                    idempotency_key,
+                    ..add("mug", 1)
+                },
+            );
         }
-        cluster.heal();
-        cluster.hold(|item| item.is_background());
-        cluster.run_for(seconds(3));
+        cluster.run_for(seconds(2));
+        let reader = side.into_iter().find(|it| *it != owner).unwrap();
+        cluster.read(reader, &key);
         bytes_sent(&mut cluster, |cluster| {
-            for _ in 0..reads {
-                let of_all = Read {
-                    r: 3,
-                    ..Read::default()
-                };
-                cluster.submit(A, &key, Request::Read(of_all));
-                cluster.run_for(millis(3));
-            }
-            cluster.run_for(seconds(3));
+            (0..20).for_each(|_| _ = cluster.read(reader, &key));
         })
     });
+    assert!(
+        keyed < 2 * plain,
+        "each read fetches the receipts again: {keyed} bytes, against {plain}"
+    );
+}
+
+/// After so many keyed adds on each side of a cut.
+pub fn bytes_of_reads_at_a_heal(adds: u64, reads: usize) -> usize {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.isolate(&[C]);
+    for number in 0..adds {
+        for (side, id) in [(A, number), (C, adds + number)] {
+            let idempotency_key = Some(id);
+            cluster.save(
+                side,
+                &key,
+                Write {
+                    idempotency_key,
+                    ..add_alone("mug")
+                },
+            );
+        }
+    }
+    cluster.heal();
+    cluster.hold(|item| item.is_background());
+    cluster.run_for(seconds(3));
+    bytes_sent(&mut cluster, |cluster| {
+        for _ in 0..reads {
+            let of_all = Read {
+                r: 3,
+                ..Read::default()
+            };
+            cluster.submit(A, &key, Request::Read(of_all));
+            cluster.run_for(millis(3));
+        }
+        cluster.run_for(seconds(3));
+    })
+}
+
+#[test]
+fn reads_at_a_heal_compare_a_carts_idempotency_keys_once() {
+    let [one, many] = [1, 10].map(|reads| bytes_of_reads_at_a_heal(1000, reads));
     assert!(
         many < 2 * one,
         "each read compares the receipts again: {many} bytes for ten, and {one} for one"
     );
+}
+
+/// Each side has too many receipts for a push or an answer, and the first twenty adds to each cart went through both.
+#[test]
+fn no_read_waits_for_a_busy_carts_receipts_at_a_heal() {
+    let keys = Vec::from_iter((0..3).map(|it| cart(&format!("{{k}}{it}"))));
+    let (mut cluster, [a, _, c]) = nine(&keys[0]);
+    cluster.isolate(&[&neighbours(&cluster, a)[..], &[a]].concat());
+    for number in 0..600 {
+        let of_c = number + 600 * u64::from(number >= 20);
+        for (side, id) in [(a, number), (c, of_c)] {
+            let write = Write {
+                idempotency_key: Some(id),
+                ..add("mug", 1)
+            };
+            (keys.iter()).for_each(|key| _ = cluster.begin(side, key, write.clone()));
+        }
+        cluster.run_for(millis(5));
+    }
+    cluster.run_for(seconds(8));
+    cluster.hold(|item| item.is_background() && item.carries_rows());
+    cluster.mend_all();
+    let reads = Vec::from_iter(keys.iter().cycle().take(1000).map(|key| {
+        cluster.run_for(millis(2));
+        cluster.submit(c, key, Request::Read(strict(2)))
+    }));
+    reads.iter().for_each(|read| _ = cluster.wait(*read));
+    let times = reads.iter().map(|it| cluster.operation(*it));
+    let longest = times.map(|it| it.end - it.start).max();
+    assert!(longest < Some(35_000_000), "one took {longest:?} ns");
+    assert_eq!(cluster.says(reads[0]), "600 mug");
+    assert_eq!(cluster.says(reads[999]), "1180 mug");
+    cluster.release();
+    cluster.finish();
 }

@@ -321,6 +321,10 @@ impl Reading {
                     }
                     // Those would take the room of the page's own in a reply.
                     let wanted = page.or(&others.without(&differences.extra));
+                    if self.only_fills_a_context() {
+                        (self.sharing.receipts)
+                            .add(turn.store.heard_receipts(&self.read.key, &wanted));
+                    }
                     (Stage::Fetching, self.fetch(turn, &shown, &wanted))
                 }
                 Stage::Fetching => match self.fetch(turn, &shown, &page) {
@@ -354,6 +358,11 @@ impl Reading {
         }))
     }
 
+    /// Whether it has another node's copy and no other, so that it compares no receipts.
+    fn only_fills_a_context(&self) -> bool {
+        self.own.is_none() && self.copies.len() == 1 && !self.read.with_receipts
+    }
+
     /// The receipts that are too many for each read to move for itself, and whether this one would have to.
     pub fn legs(&self, turn: &Turn) -> Option<(Vec<Leg>, bool)> {
         let merged = self
@@ -365,7 +374,11 @@ impl Reading {
         let copies = shown
             .iter()
             .map(|it| (it.node, it.votes, it.row.receipts()));
-        let legs = Leg::between(turn.me, &SmallVec::<[_; 3]>::from_iter(copies));
+        let legs = Leg::between(
+            turn.me,
+            &self.read.key,
+            &SmallVec::<[_; 3]>::from_iter(copies),
+        );
         (!legs.is_empty()).then_some(())?;
         let lacks_many = |it: &Shown| merged.receipts().without(it.row.receipts()).count() > MANY;
         let needs_them = shown.iter().all(lacks_many) || self.is_in_part(turn, merged, &shown);
@@ -610,7 +623,7 @@ impl Reading {
 
     pub(super) fn hear_in_sharing(
         &mut self,
-        turn: &Turn,
+        turn: &mut Turn,
         from: NodeId,
         tag: u16,
         reply: serve::Reply,
@@ -645,6 +658,9 @@ impl Reading {
                 let is_of_use = matches!(&round.request, ToReplica::Receipts(_, it) if it.meets(&receipts.dots()));
                 round.replied(turn.now, from, is_of_use);
                 self.sharing.receipts.add(receipts);
+                if self.only_fills_a_context() {
+                    (turn.store).note_heard_receipts(&self.read.key, &self.sharing.receipts);
+                }
             }
             _ => _ = round.replied(turn.now, from, false),
         }

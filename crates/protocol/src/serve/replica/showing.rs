@@ -3,7 +3,7 @@
 use cartwheel_causal::{Dot, Dots, Row};
 use cartwheel_ring::{Key, OwnerSet, Partition, Space};
 
-use crate::idempotency::{IdempotencyId, MAX_IN_CONTEXT, Receipt, Receipts};
+use crate::idempotency::{IdempotencyId, LATEST, MAX_IN_CONTEXT, Receipt, Receipts};
 use crate::pairs::Covering;
 use crate::readiness::Readiness;
 use crate::serve::holdings::Holdings;
@@ -191,6 +191,10 @@ impl Turn<'_> {
 pub(super) fn receipts(turn: &mut Turn, key: &Key, dots: &Dots) -> Result<Reply, StoreUnavailable> {
     let row = turn.store.row(key)?;
     let receipts = (turn.store).receipts(key, row.receipts(), dots, MAX_FETCHED as usize)?;
+    // Only a levelling asks for more than a context's worth in a warm-up.
+    if dots.count() > LATEST {
+        turn.peers.prolong_warm_up();
+    }
     Ok(Reply::Receipts(receipts))
 }
 

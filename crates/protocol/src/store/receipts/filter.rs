@@ -60,6 +60,10 @@ impl Filter {
         (stage[place].iter_mut().zip(bits(id))).for_each(|(word, bit)| *word |= bit);
     }
 
+    pub fn warm(&self, id: IdempotencyId) {
+        (self.stages.iter()).for_each(|it| cartwheel_causal::prefetch(&it[place(id, it.len())]));
+    }
+
     /// It has no branch between the stages, so that their fetches from main memory overlap.
     pub fn may_have(&self, id: IdempotencyId) -> bool {
         let bits = bits(id);

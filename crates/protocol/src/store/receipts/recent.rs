@@ -5,18 +5,21 @@
 //! the rows that have been left alone for longest go first. See `journal/receipts-at-a-heal.md`.
 
 use bytes::Bytes;
-use cartwheel_causal::Dots;
+use cartwheel_causal::{Dot, Dots};
 use cartwheel_ring::Partition;
 use smallvec::SmallVec;
 
 use crate::Map;
-use crate::idempotency::{MAX_IN_CONTEXT, Receipt};
+use crate::idempotency::{LATEST, MAX_IN_CONTEXT, Receipt, Receipts};
 use crate::partition_map::PartitionMap;
 use crate::store::{Digest, RowId};
 
 /// A row keeps at least so many, and at most a half more. In unit tests the disk must be scanned too.
 const KEPT_OF_A_ROW: usize = if cfg!(test) { 20 } else { 256 };
 const _: () = assert!(KEPT_OF_A_ROW > MAX_IN_CONTEXT);
+/// A row with so many is **busy**.
+pub(crate) const BUSY_ROW: usize = if cfg!(test) { 2 } else { 24 };
+const MOST_BUSY_ROWS: usize = 8192;
 /// They keep each sweep and each rehash short.
 const SHARDS: usize = 32;
 const LEAST_SHARD_BYTES: usize = 64 << 10;
@@ -42,6 +45,8 @@ struct OfRow {
 struct Read {
     /// From the disk, in order.
     values: Vec<Receipt>,
+    /// From other nodes' disks, for a reader that has no copy.
+    heard: Receipts,
     context: Option<(ContextOf, Bytes)>,
 }
 
@@ -87,7 +92,8 @@ impl OfRow {
     fn weigh(&self) -> usize {
         let of_read = |it: &Read| {
             let context = it.context.as_ref().map_or(0, |it| it.1.len());
-            size_of::<Read>() + context + it.values.iter().map(weight).sum::<usize>()
+            let values = it.values.iter().chain(it.heard.values());
+            size_of::<Read>() + context + values.map(weight).sum::<usize>()
         };
         let filed = self.filed.iter().map(|it| weight(&it.0)).sum::<usize>();
         2 * size_of::<(RowId, Self)>() + filed + self.read.as_deref().map_or(0, of_read)
@@ -216,16 +222,41 @@ impl RecentReceipts {
         }
     }
 
+    pub fn note_heard(&mut self, row: RowId, receipts: &Receipts) {
+        if receipts.values().len() as u64 <= LATEST + MAX_IN_CONTEXT as u64 {
+            self.use_row(row).read.get_or_insert_default().heard = receipts.clone();
+            self.shards[shard_of(row)].reweigh(row, OfRow::weigh);
+        }
+    }
+
+    pub fn heard(&mut self, row: RowId) -> Option<&Receipts> {
+        Some(&self.read(row)?.heard)
+    }
+
+    fn read(&mut self, row: RowId) -> Option<&Read> {
+        let of_row = self.shards[shard_of(row)].rows.get_mut(&row)?;
+        of_row.used = self.sweeps;
+        of_row.read.as_deref()
+    }
+
     pub fn note_context(&mut self, row: RowId, of: ContextOf, context: Bytes) {
         self.use_row(row).read.get_or_insert_default().context = Some((of, context));
         self.shards[shard_of(row)].reweigh(row, OfRow::weigh);
     }
 
     pub fn context(&mut self, row: RowId, of: ContextOf) -> Option<Bytes> {
-        let of_row = self.shards[shard_of(row)].rows.get_mut(&row)?;
-        of_row.used = self.sweeps;
-        let (made_of, context) = of_row.read.as_ref()?.context.as_ref()?;
+        let (made_of, context) = self.read(row)?.context.as_ref()?;
         (*made_of == of).then(|| context.clone())
+    }
+
+    /// The busiest last.
+    pub fn busy_rows(&self) -> Vec<RowId> {
+        let rows = self.shards.iter().flat_map(|it| &it.rows);
+        let counts = rows.map(|(row, it)| (it.filed.len(), *row));
+        let mut busy = Vec::from_iter(counts.filter(|it| it.0 >= BUSY_ROW));
+        busy.sort_unstable();
+        let busiest = &busy[busy.len().saturating_sub(MOST_BUSY_ROWS)..];
+        busiest.iter().map(|it| it.1).collect()
     }
 
     /// Those of the `wanted` that it has, in order.
@@ -245,6 +276,29 @@ impl RecentReceipts {
         });
         _ = has_all || tidy(&mut found);
         found.into_iter().cloned().collect()
+    }
+
+    /// Up to `count` of those that lead up to a dot with no gap, and are `held`, in order. None unless the row is busy.
+    pub fn just_before(
+        &self,
+        row: RowId,
+        mut next: Dot,
+        count: usize,
+        held: &Dots,
+    ) -> SmallVec<[&Receipt; 16]> {
+        let filed = self.of(row).map_or(&[][..], |it| &it.filed);
+        let latest = filed
+            .iter()
+            .rev()
+            .take(if filed.len() < BUSY_ROW { 0 } else { 8 * count });
+        let leads_up = |it: &&Receipt| {
+            let leads_up = it.dot.span().bound() == next && held.contains(it.dot);
+            next = if leads_up { it.dot } else { next };
+            leads_up
+        };
+        let mut run = SmallVec::from_iter(latest.map(|it| &it.0).filter(leads_up).take(count));
+        run.reverse();
+        run
     }
 
     /// Whether the disk is known to have this very receipt.

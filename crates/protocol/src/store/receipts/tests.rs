@@ -41,6 +41,7 @@ fn delta(receipt: &Receipt) -> Parcel {
 }
 
 fn keep(store: &mut Store, parcel: &Parcel) {
+    store.feed.level.get_or_insert(Level::NEWEST);
     let aliases = store.file_receipts(&parcel.key, &parcel.receipts).unwrap();
     let row = parcel.open().unwrap().merge(&aliases);
     store.merge(parcel, &row).unwrap();
@@ -85,6 +86,10 @@ fn each_copy_counts_each_request_once_whatever_it_has_been_given() {
                     stores[node] = disks[node].open();
                 }
                 _ => {
+                    if step % 5 == 0 {
+                        stores[node].undo_bales(false);
+                    }
+                    stores[node].sweep_receipts(|_| Some(step));
                     disks[node].sync(&mut stores[node], step);
                     old_disks.push(disks[node].copy());
                 }
@@ -229,4 +234,106 @@ fn recent_receipts_are_given_without_the_disk_and_older_ones_from_it() {
     (store.staging).drop_range(vec![tag].into(), vec![tag + 1].into());
     disk.sync(&mut store, 1);
     assert_eq!(first(&mut store, &held.latest(8), 8), all[32..]);
+}
+
+fn in_bulk(issuer: u64, requests: std::ops::Range<u32>) -> Parcel {
+    let all = requests.map(|it| attempt(issuer, it.into(), it));
+    Parcel::of_receipts(cart(), Receipts::new(all.collect(), Dots::default()))
+}
+
+fn entries_with(disk: &Memory, tag: u8) -> usize {
+    disk.entries().keys().filter(|it| it[0] == tag).count()
+}
+
+#[test]
+fn receipts_that_come_in_bulk_take_one_entry_by_id_until_there_is_time_and_are_known_throughout() {
+    for (level, bales) in [(Level::V13, 0), (Level::V14, 2)] {
+        let disk = Memory::default();
+        let mut store = disk.open();
+        store.feed.level = Some(level);
+        keep(&mut store, &in_bulk(0, 0..100));
+        keep(&mut store, &in_bulk(0, 100..200));
+        disk.sync(&mut store, 0);
+        assert_eq!(entries_with(&disk, layout::BALES), bales);
+        assert_eq!(entries_with(&disk, layout::ATTEMPTS), 200 - 100 * bales);
+
+        let mut store = disk.open();
+        keep(&mut store, &delta(&attempt(1, 0, 7)));
+        for step in 1..4 {
+            for request in 0..201 {
+                let known = store.attempts(Partition(0), attempt(0, 0, request).request.id);
+                let expected = usize::from(request < 200) + usize::from(request == 7);
+                assert_eq!(known.unwrap().len(), expected, "{request}");
+            }
+            store.undo_bales(false);
+            store.force_batch();
+            disk.sync(&mut store, step);
+            if step == 2 {
+                store = disk.open();
+            }
+        }
+        assert_eq!(entries_with(&disk, layout::BALES), 0);
+        assert_eq!(entries_with(&disk, layout::ATTEMPTS), 200);
+    }
+}
+
+#[test]
+fn a_busy_rows_receipts_share_entries_by_dot_in_whatever_order_they_come() {
+    for seed in 0..100 {
+        let (disk, mut rng) = (Memory::default(), fastrand::Rng::with_seed(seed));
+        let all = (0..160).map(|it| attempt(it % 2, it / 2, it as u32));
+        let (mut all, mut store) = (Vec::from_iter(all), disk.open());
+        all.chunks_mut(1 + seed as usize)
+            .for_each(|it| rng.shuffle(it));
+        all.iter().for_each(|it| keep(&mut store, &delta(it)));
+        disk.sync(&mut store, 0);
+        assert!(seed > 0 || entries_with(&disk, layout::RECEIPTS) < 40);
+
+        let mut store = disk.open();
+        let held = store.receipt_dots(&cart()).unwrap();
+        let found = store.receipts(&cart(), &held, &held, usize::MAX).unwrap();
+        all.sort();
+        assert_eq!(found.values(), all, "seed {seed}");
+    }
+}
+
+/// Once some have been dropped from memory, nothing tells which of them every owner has.
+#[test]
+fn a_lone_copys_context_has_its_latest_receipts_but_for_those_known_to_be_everywhere() {
+    let disk = Memory::default();
+    let mut store = disk.open();
+    let all = Vec::from_iter((0..6).map(|it| attempt(0, it, it as u32)));
+    let batches = Vec::from_iter(all.iter().map(|it| {
+        keep(&mut store, &delta(it));
+        disk.sync(&mut store, 0);
+        store.synced_batch()
+    }));
+    let in_context = |store: &mut Store, everywhere| {
+        let (row, digest) = (store.row(&cart()).unwrap(), store.digest(&cart()).unwrap());
+        let records = store.receipts_for_context(&cart(), (&row, digest), everywhere);
+        idempotency::from_context(&records.unwrap())
+    };
+    assert_eq!(in_context(&mut store, batches[3]), all[4..]);
+    assert_eq!(in_context(&mut store, batches[5]), []);
+    assert_eq!(in_context(&mut store, None), all);
+    (0..100).for_each(|_| store.sweep_receipts(|_| batches[5]));
+    assert_eq!(store.recent_receipts.bytes(), 0);
+    assert_eq!(in_context(&mut store, batches[5]), []);
+    assert_eq!(in_context(&mut store, batches[3]), all);
+}
+
+#[test]
+fn the_receipts_in_memory_are_bounded_while_an_owner_is_away() {
+    let disk = Memory::default();
+    let mut store = disk.open();
+    for number in 0..20_000_u32 {
+        let key = Key::new(Space::Cart, &number.to_le_bytes()).unwrap();
+        let receipts = Receipts::new(vec![attempt(0, 0, number)], Dots::default());
+        store.file_receipts(&key, &receipts).unwrap();
+        if number % 100 == 0 {
+            disk.sync(&mut store, 0);
+            store.sweep_receipts(|_| None);
+        }
+    }
+    assert!((1 << 20..=2_200_000).contains(&store.recent_receipts.bytes()));
 }
