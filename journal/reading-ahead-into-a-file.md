@@ -33,11 +33,23 @@ Both tests were still running after a minute, and the open clients' one failed. 
 
 The wrong guess was that memory which has been read comes back by itself.
 
+## One chunk at a time
+
+At first a connection waited for each 16 KiB to be written. A saturated node seldom gives it a turn, so one look took many seconds. Now up to 8 MiB wait for the thread, and the next chunk is fetched ahead.
+A hundred connections sent `HSET`s to one of three nodes for 30 s, and never waited for a reply. These are single runs on four shared cores, and only the first was a release build, so the counts say little.
+
+| | Longest wait for a reply | Replies | File | Refused |
+|---|--:|--:|--:|--:|
+| No file, with the loss | 4.2 s | 476,000 | | 0 |
+| Waiting for each chunk | 15.2 s | 433,000 | 24 MB | 0 |
+| **Not waiting** | 6.8 s | 309,000 | 484 MB | 0 |
+
 ## Cost
 
 - Nothing while there is memory. The file is never synced, and is closed when its last chunk has been read.
 - In an overload, up to 2 GiB of the page cache, and of the disk if that lasts. Requests are then in the data directory unencrypted, as carts are, and an `AUTH` may be among them.
-- A connection that uses the file holds up to 32 KiB more.
+- Each stall of a client that never stops sending adds 4.5 MiB. The flood above would fill the file in about three minutes, which was not run.
+- A connection that uses the file holds up to 48 KiB more.
 - A look has no time limit, so a removal waits for as long as its own client's backlog trickles in. That was at most 10 s.
 - With the file full, under 2 GiB free, or a disk that takes nothing for 5 s, open connections' removals are refused until a reply has had 0.2 s to draw a reset. So they are on a stopping node that has no time left to look.
 

@@ -24,6 +24,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use tokio::sync::Notify;
 
+pub use self::overflow::NoRoom;
 use self::overflow::Overflow;
 pub use self::read_ahead::ReadAhead;
 use super::pool::{Accounts, Ticket};

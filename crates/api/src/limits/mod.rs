@@ -37,7 +37,7 @@ pub use self::connections::{Capacity, Protocol, TooManyConnections};
 pub use self::credential::Credential;
 pub use self::idle::WaitingOn;
 use self::memory::Budget;
-pub use self::memory::{ALLOWANCE_BYTES, MemoryPermit, Pool, ReadAhead};
+pub use self::memory::{ALLOWANCE_BYTES, MemoryPermit, NoRoom, Pool, ReadAhead};
 use self::meters::{Buffers, Rejections};
 pub use self::meters::{Meters, PoolReading, Reading, Rejection};
 pub use self::queue::Lines;

@@ -30,7 +30,7 @@ use tokio::time::{Sleep, sleep};
 use self::framing::Framing;
 use self::suspicion::Suspicion;
 use super::{Doubt, Threshold};
-use crate::limits::{Client, ReadAhead};
+use crate::limits::{Client, NoRoom, ReadAhead};
 use crate::listener::Stream;
 
 /// A close may go unseen for this long.
@@ -125,8 +125,8 @@ struct Look {
     silent_rounds: u32,
     /// The most of those after which more has come.
     longest_silence: u32,
-    /// Present while it waits for the file.
-    patience: Option<Pin<Box<Sleep>>>,
+    /// Since when it has waited for the file, and its next try.
+    file_wait: Option<(Instant, Pin<Box<Sleep>>)>,
 }
 
 impl Look {
@@ -143,7 +143,7 @@ impl Look {
             clean_lulls: 0,
             silent_rounds: 0,
             longest_silence: 0,
-            patience: None,
+            file_wait: None,
         }
     }
 
@@ -183,6 +183,16 @@ impl Look {
             () if cause == Cause::Stall => None,
             () => (is_long && self.began.elapsed() >= STALL).then_some(Finding::Nothing),
         }
+    }
+
+    /// Says whether to try again when the task is woken.
+    fn waits_for_the_file(&mut self, cx: &mut Context) -> bool {
+        let since = self.file_wait.take().map_or_else(Instant::now, |it| it.0);
+        let (_, next) = self.file_wait.insert((since, Box::pin(sleep(BRIEF_ROUND))));
+        if next.as_mut().poll(cx).is_ready() {
+            cx.waker().wake_by_ref();
+        }
+        since.elapsed() < PATIENCE_WITH_THE_FILE
     }
 
     fn note_lull(&mut self, is_clean: bool) {
@@ -456,16 +466,12 @@ impl<'a> LookAhead<'a> {
             let has_memory = is_known && self.ahead.has_memory(is_needed);
             let may_read = has_memory || (is_known && cause == Cause::Stall);
             if may_read {
-                let room = match self.ahead.poll_room(cx, has_memory) {
-                    Poll::Ready(Ok(room)) => room,
-                    Poll::Ready(Err(_)) => return Poll::Ready(Ok(Finding::GaveUp)),
-                    Poll::Pending => {
-                        let patience = (look.patience)
-                            .get_or_insert_with(|| Box::pin(sleep(PATIENCE_WITH_THE_FILE)));
-                        return patience.as_mut().poll(cx).map(|()| Ok(Finding::GaveUp));
-                    }
+                let room = match self.ahead.make_room(has_memory) {
+                    Ok(room) => room,
+                    Err(NoRoom::Yet) if look.waits_for_the_file(cx) => return Poll::Pending,
+                    Err(_) => return Poll::Ready(Ok(Finding::GaveUp)),
                 };
-                look.patience = None;
+                look.file_wait = None;
                 let mut chunk = ReadBuf::new(&mut chunk[..room]);
                 if Pin::new(&mut *stream).poll_read(cx, &mut chunk)?.is_ready() {
                     if chunk.filled().is_empty() {

@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
@@ -18,18 +18,31 @@ use crate::Listeners;
 
 /// The file is made of slots of this size.
 pub const CHUNK_BYTES: usize = 16 << 10;
+/// So many may wait in memory for the thread. A busy node seldom gives a connection a turn, so it must not wait for each.
+const MOST_QUEUED: usize = 512;
 const MOST_BYTES: usize = 2 << 30;
 /// It does not grow into the last of the disk, which would make the node call that full.
 const LEFT_FREE_BYTES: u64 = 2 << 30;
 
 type Task = Box<dyn FnOnce(&mut Slots) + Send>;
-pub type Answer<T> = oneshot::Receiver<io::Result<T>>;
+pub type Fetch = oneshot::Receiver<io::Result<Bytes>>;
 
 #[derive(Default)]
 pub struct Overflow {
     folder: OnceLock<PathBuf>,
-    thread: OnceLock<mpsc::Sender<Task>>,
+    thread: OnceLock<Option<mpsc::Sender<Task>>>,
     bytes: Arc<AtomicUsize>,
+    /// Each has a clone for each chunk that waits for the thread, or that the file has not taken.
+    queued: Arc<()>,
+    failed: Arc<()>,
+}
+
+/// Why a chunk cannot be put in.
+pub enum NoRoom {
+    /// The thread is behind.
+    Yet,
+    /// The file takes no more.
+    Left,
 }
 
 impl Listeners {
@@ -49,17 +62,41 @@ impl Overflow {
         self.bytes.load(Relaxed)
     }
 
-    pub fn put(&self, chunk: Bytes) -> Answer<Slot> {
-        let thread = self.thread.get_or_init(|| self.start());
-        let (folder, sender) = (self.folder.get().cloned(), thread.clone());
-        ask(thread, move |slots| {
-            let index = slots.put(&folder.ok_or(io::ErrorKind::NotFound)?, &chunk)?;
-            Ok(Slot(index, sender))
-        })
+    pub fn has_room(&self) -> Result<(), NoRoom> {
+        let [queued, failed] = [&self.queued, &self.failed].map(|it| Arc::strong_count(it) - 1);
+        match (self.folder.get()).and(self.thread.get_or_init(|| self.start()).as_ref()) {
+            Some(_) if queued + failed < MOST_QUEUED => Ok(()),
+            Some(_) if failed == 0 => Err(NoRoom::Yet),
+            _ => Err(NoRoom::Left),
+        }
     }
 
-    /// If the thread cannot start, nothing is answered.
-    fn start(&self) -> mpsc::Sender<Task> {
+    /// Call if it has room.
+    pub fn put(&self, chunk: Bytes) -> Filed {
+        let thread = self.thread.get().and_then(Option::as_ref);
+        let thread = thread.expect("it has room");
+        let filed = Arc::new(Mutex::new(Place::Memory {
+            chunk: chunk.clone(),
+            _failure: None,
+        }));
+        let folder = self.folder.get().cloned().unwrap_or_default();
+        let (place, sender) = (filed.clone(), thread.clone());
+        let (queued, failed) = (self.queued.clone(), Arc::downgrade(&self.failed));
+        _ = thread.send(Box::new(move |slots| {
+            let outcome = match slots.put(&folder, &chunk) {
+                Ok(index) => Place::File(Slot(index, sender)),
+                Err(_) => Place::Memory {
+                    chunk,
+                    _failure: failed.upgrade(),
+                },
+            };
+            *place.lock().unwrap() = outcome;
+            drop(queued);
+        }));
+        Filed(filed)
+    }
+
+    fn start(&self) -> Option<mpsc::Sender<Task>> {
         let (sender, tasks) = mpsc::channel::<Task>();
         let mut slots = Slots {
             file: None,
@@ -67,27 +104,34 @@ impl Overflow {
             bytes: self.bytes.clone(),
         };
         let thread = std::thread::Builder::new().name("read-ahead".into());
-        _ = thread.spawn(move || tasks.into_iter().for_each(|task| task(&mut slots)));
-        sender
+        let work = move || tasks.into_iter().for_each(|task| task(&mut slots));
+        thread.spawn(work).ok().map(|_| sender)
     }
 }
 
-fn ask<T: Send + 'static>(
-    thread: &mpsc::Sender<Task>,
-    work: impl FnOnce(&mut Slots) -> io::Result<T> + Send + 'static,
-) -> Answer<T> {
-    let (answer, asked) = oneshot::channel();
-    _ = thread.send(Box::new(|slots| _ = answer.send(work(slots))));
-    asked
+/// One whole chunk, until this is dropped.
+pub struct Filed(Arc<Mutex<Place>>);
+
+enum Place {
+    Memory {
+        chunk: Bytes,
+        _failure: Option<Arc<()>>,
+    },
+    File(Slot),
 }
 
-/// One whole chunk in the file, until this is dropped.
-pub struct Slot(usize, mpsc::Sender<Task>);
+struct Slot(usize, mpsc::Sender<Task>);
 
-impl Slot {
-    pub fn fetch(&self) -> Answer<Bytes> {
-        let index = self.0;
-        ask(&self.1, move |slots| slots.get(index))
+impl Filed {
+    pub fn fetch(&self) -> Fetch {
+        let (answer, fetch) = oneshot::channel();
+        match &*self.0.lock().unwrap() {
+            Place::Memory { chunk, .. } => _ = answer.send(Ok(chunk.clone())),
+            &Place::File(Slot(index, ref thread)) => {
+                _ = thread.send(Box::new(move |slots| _ = answer.send(slots.get(index))))
+            }
+        }
+        fetch
     }
 }
 

@@ -13,7 +13,7 @@ use bytes::{Buf, Bytes};
 use futures_util::FutureExt;
 use tokio::io::ReadBuf;
 
-use super::overflow::{Answer, CHUNK_BYTES, Slot};
+use super::overflow::{CHUNK_BYTES, Fetch, Filed, NoRoom};
 use super::{Client, MemoryPermit};
 
 /// What is read ahead leaves its connection this much for the commands that it runs.
@@ -21,8 +21,10 @@ const HEADROOM_BYTES: usize = 1 << 20;
 
 enum Chunk {
     Held(Bytes),
-    Filed(Slot),
-    Fetching(Answer<Bytes>),
+    Filed(Filed),
+    Fetching(Fetch),
+    /// The file has not given it back.
+    Lost,
 }
 
 pub struct ReadAhead {
@@ -31,8 +33,6 @@ pub struct ReadAhead {
     chunks: VecDeque<Chunk>,
     /// What follows them, up to a chunk.
     tail: Vec<u8>,
-    /// A copy of the tail that is on its way to the file.
-    filing: Option<Answer<Slot>>,
 }
 
 impl ReadAhead {
@@ -43,7 +43,6 @@ impl ReadAhead {
             permit: MemoryPermit::empty(client),
             chunks: VecDeque::new(),
             tail: Vec::new(),
-            filing: None,
         }
     }
 
@@ -66,26 +65,21 @@ impl ReadAhead {
         has_memory
     }
 
-    /// Gives how many bytes may be pushed next. Without memory, that may take the file, and fails if the file does.
-    pub fn poll_room(&mut self, cx: &mut Context, has_memory: bool) -> Poll<io::Result<usize>> {
-        if self.tail.len() < CHUNK_BYTES {
-            return Poll::Ready(Ok(CHUNK_BYTES - self.tail.len()));
-        } else if has_memory {
+    /// Gives how many bytes may be pushed next. Without memory, that may take the file.
+    pub fn make_room(&mut self, has_memory: bool) -> Result<usize, NoRoom> {
+        if self.tail.len() == CHUNK_BYTES && has_memory {
             self.hold_the_tail();
-            return Poll::Ready(Ok(CHUNK_BYTES));
+        } else if self.tail.len() == CHUNK_BYTES {
+            let overflow = &self.permit.client.limits.budget.overflow;
+            overflow.has_room()?;
+            let filed = overflow.put(std::mem::take(&mut self.tail).into());
+            self.chunks.push_back(Chunk::Filed(filed));
+            self.resize(self.permit.bytes - CHUNK_BYTES);
         }
-        let overflow = &self.permit.client.limits.budget.overflow;
-        let filing = (self.filing).get_or_insert_with(|| overflow.put(self.tail.clone().into()));
-        let slot = ready!(poll_answer(filing, cx));
-        self.filing = None;
-        self.chunks.push_back(Chunk::Filed(slot?));
-        self.tail.clear();
-        self.resize(self.permit.bytes - CHUNK_BYTES);
-        Poll::Ready(Ok(CHUNK_BYTES))
+        Ok(CHUNK_BYTES - self.tail.len())
     }
 
     fn hold_the_tail(&mut self) {
-        self.filing = None;
         (self.chunks).push_back(Chunk::Held(std::mem::take(&mut self.tail).into()));
     }
 
@@ -100,14 +94,21 @@ impl ReadAhead {
         if self.chunks.is_empty() {
             self.hold_the_tail();
         }
+        // The second is then there by the connection's next turn.
+        for chunk in self.chunks.iter_mut().take(2) {
+            if let Chunk::Filed(filed) = chunk {
+                *chunk = Chunk::Fetching(filed.fetch());
+            }
+        }
         loop {
             match &mut self.chunks[0] {
-                Chunk::Filed(slot) => self.chunks[0] = Chunk::Fetching(slot.fetch()),
-                Chunk::Fetching(answer) => {
-                    let bytes = ready!(poll_answer(answer, cx))?;
-                    self.chunks[0] = Chunk::Held(bytes);
+                Chunk::Filed(_) => unreachable!("it is being fetched"),
+                Chunk::Fetching(fetch) => {
+                    let bytes = ready!(fetch.poll_unpin(cx)).ok().and_then(Result::ok);
+                    self.chunks[0] = bytes.map_or(Chunk::Lost, Chunk::Held);
                     self.resize(self.permit.bytes + CHUNK_BYTES);
                 }
+                Chunk::Lost => return Poll::Ready(Err(io::ErrorKind::InvalidData.into())),
                 Chunk::Held(first) => {
                     let length = first.len().min(into.remaining());
                     into.put_slice(&first[..length]);
@@ -130,13 +131,6 @@ impl ReadAhead {
         all.fetch_add(bytes.wrapping_sub(self.permit.bytes), Relaxed);
         self.permit.resize(bytes);
     }
-}
-
-/// An answer that has come must not be polled again, so one that fails takes its place.
-fn poll_answer<T>(answer: &mut Answer<T>, cx: &mut Context) -> Poll<io::Result<T>> {
-    let outcome = ready!(answer.poll_unpin(cx));
-    *answer = tokio::sync::oneshot::channel().1;
-    Poll::Ready(outcome.map_err(io::Error::other)?)
 }
 
 impl Drop for ReadAhead {
@@ -162,8 +156,12 @@ mod tests {
         let (mut rest, mut received) = (&sent[..], Vec::new());
         for step in 1.. {
             if !rest.is_empty() {
-                let room = poll_fn(|cx| ahead.poll_room(cx, step % 7 == 0)).await;
-                let length = room.unwrap().min(5000).min(rest.len());
+                let length = ahead
+                    .make_room(step % 7 == 0)
+                    .ok()
+                    .unwrap()
+                    .min(5000)
+                    .min(rest.len());
                 ahead.push(rest.split_off(..length).unwrap());
                 assert!(ahead.bytes_in_memory() < sent.len() / 3);
             }

@@ -206,9 +206,8 @@ async fn a_look_with_no_memory_ends_only_with_an_acknowledgement_and_time_for_a_
     assert!(connection.look_ahead.suspicion.is_none());
 }
 
-/// No folder has been given for the file.
-#[tokio::test]
-async fn a_look_that_has_nowhere_to_read_to_gives_up() {
+/// Says whether its writes are refused. No folder has been given for the file.
+async fn gives_up_with_nowhere_to_read_to() -> bool {
     let slot = accept(&limits(), false);
     let mut others = ReadAhead::new(&slot.client);
     while others.has_memory(true) {
@@ -219,7 +218,12 @@ async fn a_look_that_has_nowhere_to_read_to_gives_up() {
     assert!(connection.wake_at(STALL));
     connection.look().await;
     let suspicion = connection.look_ahead.suspicion.as_ref();
-    assert!(suspicion.is_some_and(|it| it.finding == Finding::GaveUp && !it.needs_a_byte()));
+    suspicion.is_some_and(|it| it.finding == Finding::GaveUp && !it.needs_a_byte())
+}
+
+#[tokio::test]
+async fn a_look_that_has_nowhere_to_read_to_gives_up() {
+    assert!(gives_up_with_nowhere_to_read_to().await);
 }
 
 #[tokio::test]
@@ -229,5 +233,14 @@ async fn a_thorough_look_lasts_for_as_long_as_a_backlog_trickles_in() {
     for _ in 0..200 {
         look.note_read(&[0; 1448]);
         assert!(look.end_round(Cause::Stall, false).is_none());
+    }
+}
+
+mod known_issues {
+    #[tokio::test]
+    #[should_panic = "its writes are refused"]
+    async fn an_open_connection_is_served_although_its_backlog_has_no_room() {
+        let is_refused = super::gives_up_with_nowhere_to_read_to().await;
+        assert!(!is_refused, "its writes are refused");
     }
 }
