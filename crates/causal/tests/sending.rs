@@ -430,6 +430,39 @@ fn details_that_wait_do_not_pass_to_later_units() {
     }
 }
 
+#[test]
+fn a_line_that_only_one_side_copied_as_plain_keeps_its_details() {
+    let guest = with(1, &[add("mug", 1), price(r#"{"cents":899}"#)]);
+    let [units, copy] =
+        [Terms::default(), plain()].map(|it| sent(&it, "guest", &guest, &Row::default()));
+    let left = units.merge(&copy).merge(&clear(&units));
+    assert!(
+        mugs(&left).is_none() || price_in(&left).is_some(),
+        "the price is lost"
+    );
+}
+
+#[test]
+fn the_details_of_a_plain_copy_show_once_and_end_with_it() {
+    let guest = with(1, &[add("mug", 1), price(r#"{"cents":899}"#)]);
+    let copy = sent(&plain(), "guest", &guest, &Row::default());
+    let retried = copy.merge(&sent(&plain(), "guest", &guest, &copy));
+    assert_eq!(retried, copy);
+    assert!(!copy.line(&details_of(b"mug")).unwrap().has_hidden_writes());
+    let moved = sent(&Terms::default(), "ada", &copy, &Row::default());
+    assert_eq!(moved.assignments(&details_of(b"mug")).count(), 1);
+    assert_eq!(copy.merge(&clear(&copy)).live_spans().count(), 0);
+}
+
+/// That is also what the two leave if neither sees the other.
+#[test]
+fn a_plain_merge_after_a_guests_zero_leaves_the_zero() {
+    let guests = [with(2, &[set("mug", 0)]), with(1, &[add("mug", 7)])];
+    let zero = sent(&Terms::default(), "laptop", &guests[0], &Row::default());
+    let both = zero.merge(&sent(&plain(), "phone", &guests[1], &zero));
+    assert_eq!(mugs(&both), Some(Value::Number(0)));
+}
+
 mod known_issues {
     use super::*;
 
@@ -449,19 +482,6 @@ mod known_issues {
             mugs(&both),
             Some(Value::Number(7)),
             "the zero hides her mugs"
-        );
-    }
-
-    #[test]
-    #[should_panic = "the price is lost"]
-    fn a_line_that_only_one_side_copied_as_plain_keeps_its_details() {
-        let guest = with(1, &[add("mug", 1), price("899")]);
-        let [units, copy] =
-            [Terms::default(), plain()].map(|it| sent(&it, "guest", &guest, &Row::default()));
-        let left = units.merge(&copy).merge(&clear(&units));
-        assert!(
-            mugs(&left).is_none() || price_in(&left).is_some(),
-            "the price is lost"
         );
     }
 }

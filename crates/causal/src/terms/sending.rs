@@ -245,7 +245,22 @@ impl<'a> Meeting<'a, '_> {
         changes.instead.extend(label.iter().map(standby));
         // Another merge may be bringing the line as a quantity.
         (changes.instead).push(Row::killing(part.live_spans()).superseded_in(self.field));
+        self.copy_details(dot, changes);
         Some(dot)
+    }
+
+    /// A removal that sees only such a quantity takes the details, and leaves the `copy`. So that has standbys of them.
+    fn copy_details(&self, copy: Span, changes: &mut Changes) {
+        let field = details_of(self.field);
+        if self.sides.shopper.row.has_seen_any(copy) {
+            return;
+        }
+        let part = self.part(&field);
+        for (label, dots) in part.live_runs().filter(|it| it.0.kind == Kind::Assignment) {
+            let original = Row::live(&field, dots);
+            let dot = dots_for("cartwheel plain details", &original, copy.lane.0, None, 1);
+            (changes.instead).push(self.standby(&field).holding(label, dot));
+        }
     }
 
     /// Whether an earlier attempt has.

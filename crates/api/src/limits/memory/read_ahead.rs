@@ -153,7 +153,7 @@ mod tests {
         let slot = accept(&limits, false);
         let mut ahead = ReadAhead::new(&slot.client);
         let sent = Vec::from_iter((0..200_000u32).flat_map(u32::to_le_bytes));
-        let (mut rest, mut received) = (&sent[..], Vec::new());
+        let (mut rest, mut received) = (&sent[..], Vec::<u8>::new());
         for step in 1.. {
             if !rest.is_empty() {
                 let length = ahead

@@ -46,6 +46,17 @@ fn a_cart_that_is_checked_out_does_not_grow_with_resent_adds() {
 #[test]
 #[should_panic = "half of a swap shows"]
 fn a_stand_in_shows_no_half_of_the_swaps_that_it_has_missed() {
+    swap_lines_that_stand_ins_have(true);
+}
+
+/// They stay in reach, but one stood in for an owner that is back.
+#[test]
+#[should_panic = "half of a swap shows"]
+fn a_stand_in_shows_no_half_of_the_swaps_that_had_no_need_of_it() {
+    swap_lines_that_stand_ins_have(false);
+}
+
+fn swap_lines_that_stand_ins_have(are_cut_off: bool) {
     let items = Vec::from_iter((0..20).map(|it| format!("old{it}")));
     let [control, lines] = [false, true].map(|crosses| {
         let (key, mut cluster) = (cart("k"), cluster_of(3));
@@ -62,7 +73,9 @@ fn a_stand_in_shows_no_half_of_the_swaps_that_it_has_missed() {
         cluster.save(near, &key, filling);
         let has_row = |it: &_| !owners.contains(it) && !cluster.row_on_disk(*it, &key).is_empty();
         let stand_ins = Vec::from_iter(cluster.hosts().filter(has_row));
-        cluster.isolate(&stand_ins);
+        if are_cut_off {
+            cluster.isolate(&stand_ins);
+        }
         cuts.into_iter().for_each(|it| cluster.mend(it));
         cluster.run_for(seconds(20));
         for item in &items {
@@ -73,8 +86,10 @@ fn a_stand_in_shows_no_half_of_the_swaps_that_it_has_missed() {
         let seen = cluster.read(if crosses { near } else { far }, &key);
         let many = Vec::from_iter((0..40).map(|it| format!("item{it}")));
         cluster.save(far, &key, removing(seen, &many));
+        let is_stale = |it: &_| !cluster.stored(*it, &key).has_line(b"new old0");
+        let stale = Vec::from_iter(stand_ins.into_iter().filter(is_stale));
         cluster.mend_all();
-        cluster.isolate(&[far_side, stand_ins].concat());
+        cluster.isolate(&[far_side, stale].concat());
         cluster.run_for(seconds(20));
         let read = cluster.read(far, &key);
         let shown = cluster.says(read);
