@@ -43,4 +43,4 @@ Only those in bold were built.
 A unit with no details of its own is added on one side of a split, and its line is removed on the other. If the add came first it should keep the price, and if it came last it must not get it. Swap the two, and skew one side's clocks to match: every node gets the same messages at the same readings.
 So no store can follow the true order. It could keep the price in both runs, and not doing so is our choice. [Dates were tried](details-take-turns.md), and brought back prices that had been replaced. The unit has no details, which a shop can see.
 
-The same goes for a removal with no owner in reach, for a race with a clear of over 1,000 priced lines, and for the copy of a line that only one side of a split merged as `plain`. They are [a known issue](../docs/known-issues.md#a-line-that-stays-can-lose-its-details-in-a-split).
+The same goes for a removal with no owner in reach, and for a race with a clear of over 1,000 priced lines. They are [a known issue](../docs/known-issues.md#a-line-that-stays-can-lose-its-details-in-a-split).

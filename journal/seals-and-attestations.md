@@ -47,7 +47,7 @@ If only *any W disks* did, an owner settles it when it has just merged a fellow 
 - Such a cart's dead runs double, in its row for good and in contexts until they are sealed or spent. Twenty lines went from about 750 characters to 2,000 in a cut.
 - Nothing is attested until the silence is noticed. In the first case, with 15 removals a second, the context passed 400,000 before it fell.
 - Edits that cross between two lone owners, in a three-way cut, still grow the cart: the second fifty removals of new items added 16 KB in a story.
-- An owner can still have a dot dead before the rest of its request. That shows until the heal beside a stand-in that has the add and missed the removal: in a story, 19 of 20 swaps showed only their removals. **Attestations brought this wrong answer**, and it is [open](../docs/known-issues.md#half-of-a-request-can-show-as-a-split-changes-sides). By reasoning, a fourth owner that missed the removal could do the same.
+- An owner can still have a dot dead before the rest of its request. That shows until the heal beside a stand-in that has the add and missed the removal: in a story, 19 of 20 swaps showed only their removals. **Attestations brought this wrong answer**, and it is [open](../docs/known-issues.md#half-of-a-request-can-show-as-a-split-changes-sides). [An attempt to cure it](bugs/stand-in-shows-half-a-request.md) failed. By reasoning, a fourth owner that missed the removal could do the same.
 
 ### Wrong guesses
 
