@@ -259,6 +259,17 @@ impl Row {
         })
     }
 
+    /// The first dot of each stamp, with that stamp. It is far quicker than [`Self::live_stamps`].
+    pub fn stamped_dots(&self) -> impl DoubleEndedIterator<Item = (Dot, Stamp)> {
+        (self.stamps.0.iter()).map(|(span, stamp)| (span.first(), stamp.into()))
+    }
+
+    /// The field of a dot that is a live unit or value.
+    pub fn field_of(&self, dot: Dot) -> Option<&[u8]> {
+        let label = self.labels.get(self.state_within(dot.span())?)?;
+        label.kind.is_contents().then_some(label.field)
+    }
+
     /// The latest birth among its stamps, if it has only items, and every stamp has one. It is quicker than asking [for each](Self::live_stamps).
     pub fn latest_birth_of_items(&self) -> Option<Timestamp> {
         let (mut flags, mut latest) = (Flat::HAS_BIRTH, None);

@@ -4,7 +4,7 @@
 //! copy with its confirmation, and every confirmation has the replica's clock. So the entry learns what a read would have shown,
 //! with no further round. Only if that contradicts the write is it stored again, [corrected](Review::correction).
 
-use cartwheel_causal::{Dot, Row, Sign, Span, Stamp, Timestamp};
+use cartwheel_causal::{Dot, Row, Sign, Span, Stamp, Timestamp, makes_a_key};
 use serde::{Deserialize, Serialize};
 
 use super::readings::SKEW;
@@ -35,23 +35,26 @@ impl Belief {
     pub fn of(copy: &Row, delta: &Row) -> Self {
         let (copy, delta) = (&*copy.hiding_moves(), &*delta.hiding_moves());
         let own = lines(delta).next().map(|(_, it)| it);
-        let is_left = |(dots, it): &(Span, Stamp)| {
-            own.is_none_or(|own| own.born == it.born.or(Some(it.made))) && !delta.has_seen(*dots)
+        let is_left = |dots: Span, it: Stamp| {
+            own.is_none_or(|own| own.born == it.born.or(Some(it.made))) && !delta.has_seen(dots)
         };
-        let rank = |(_, it): (Span, Stamp)| (own.is_none_or(|own| it.made < own.made), it.made);
-        let better =
-            |best: Option<_>, line| match best.map(rank) < Some(rank(line)) && is_left(&line) {
-                true => Some(line),
-                false => best,
-            };
         // A busy cart's oldest lines are being removed elsewhere all the time. Any that came before the write would satisfy its review.
-        let beside = match copy.run_count() > Row::FEW_RUNS {
-            true => lines(copy).fold(None, better),
-            false => lines(copy).find(is_left),
-        };
+        let mut latest = None;
+        if copy.run_count() > Row::FEW_RUNS {
+            for (dot, it) in copy.stamped_dots().rev() {
+                let rank = (own.is_none_or(|own| it.made < own.made), it.made);
+                if latest.is_none_or(|(_, best)| best < rank)
+                    && is_left(dot.span(), it)
+                    && copy.field_of(dot).is_some_and(makes_a_key)
+                {
+                    latest = Some((dot, rank));
+                }
+            }
+        }
+        let first = || Some(lines(copy).find(|it| is_left(it.0, it.1))?.0.first());
         Self {
             has_a_deadline: copy.has_line(DEADLINE),
-            beside: beside.map(|(dots, _)| dots.first()),
+            beside: latest.map(|(dot, _)| dot).or_else(first),
         }
     }
 }

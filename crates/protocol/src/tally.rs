@@ -21,6 +21,9 @@ pub(crate) fn after(report: &Row, delta: &Row, fields: &[Field]) -> Row {
     report.merge(&part(delta, fields))
 }
 
+/// A convoy may have hundreds of `fields`, which are in order, and each of its deltas has few.
 fn part(delta: &Row, fields: &[Field]) -> Row {
-    delta.only_fields(fields.iter().map(|it| &it[..]))
+    let is_reported = |field: &&[u8]| fields.binary_search_by(|it| it[..].cmp(field)).is_ok();
+    debug_assert!(fields.is_sorted());
+    delta.only_fields(delta.all_fields().filter(is_reported))
 }

@@ -583,13 +583,17 @@ fn take_unused_actor(allocation: &mut Allocation, random: u64) {
 
 /// The report for each writer of a convoy. Those that want none count as first.
 fn at_each_turn(mut report: Row, writers: &[Writer], fields: &[Field]) -> SmallVec<[Arc<Row>; 1]> {
+    let mut new_units = Vec::new();
     for (place, writer) in writers.iter().enumerate() {
         if !writer.report {
             report = tally::after(&report, &writer.delta, fields);
         } else if place > 0 && writer.has_own_dots() && writer.saved_by.is_none() {
             // It is new, even if another home has sent it to this one, or this one takes nothing out.
-            report = tally::before(&report, &tally::units(&writer.delta, fields));
+            new_units.extend(tally::units(&writer.delta, fields).spans());
         }
+    }
+    if !new_units.is_empty() {
+        report = tally::before(&report, &Row::killing(new_units));
     }
     let mut report = Arc::new(report);
     let next = |writer: &Writer| {
