@@ -55,7 +55,8 @@ pub(crate) struct Background {
 
 impl Background {
     pub fn beat(&mut self, local: &mut Local) {
-        local.counters.pace_cuts += u64::from(local.pacer.adjust());
+        let is_vote_awaited = !local.partitions.catching_up().is_empty();
+        local.counters.pace_cuts += u64::from(local.pacer.adjust(is_vote_awaited));
         let pacing = local.pacer.pacing();
         let members = 1 + local.dc_peers().count();
         local.links.divide(

@@ -62,7 +62,9 @@ const BURST: f64 = 0.025;
 /// More late replies than this share, in one beat, and the rate is cut.
 const LATE_SHARE: f64 = 0.02;
 /// It is also cut if a node with many clients is idle for less than this share of its time.
-const LEAST_IDLE_SHARE: f64 = 0.3;
+const LEAST_IDLE_SHARE: f64 = 0.2;
+/// Or for less than this, unless a vote waits for the work. With less to spare, a pause of the machine takes long to make up for.
+const USUAL_IDLE_SHARE: f64 = 0.3;
 /// With less than this, the next job begins at the floor. The starting rate would stall clients for the beats that it takes to cut it.
 const AMPLE_IDLE_SHARE: f64 = 0.7;
 /// Sending a row takes a fraction of the time that merging it does. So a strained source holds a pull to so many floors.
@@ -146,12 +148,13 @@ impl Pacer {
     }
 
     /// Once a beat. Says whether it cut the rate of work that was going on.
-    pub fn adjust(&mut self) -> bool {
+    pub fn adjust(&mut self, is_vote_awaited: bool) -> bool {
         let is_late = self.late > 1 && f64::from(self.late) > LATE_SHARE * f64::from(self.samples);
         self.is_strained = is_late || self.idle_share < LEAST_IDLE_SHARE;
         let (before, ran_out) = (self.rate, std::mem::take(&mut self.ran_out));
         (self.samples, self.late) = (0, 0);
-        self.rate = match (self.is_strained, ran_out) {
+        let is_tight = !is_vote_awaited && self.idle_share < USUAL_IDLE_SHARE;
+        self.rate = match (self.is_strained || is_tight, ran_out) {
             (true, _) => self.rate * 0.75,
             (false, true) => self.rate * 1.1,
             (false, false) if self.is_busy() => self.rate * 0.9,
@@ -261,11 +264,15 @@ mod tests {
 
     /// After five seconds in which no reply is late.
     fn rate(idle_share: f64, has_work: bool) -> u64 {
+        rate_if(idle_share, has_work, false)
+    }
+
+    fn rate_if(idle_share: f64, has_work: bool, is_vote_awaited: bool) -> u64 {
         let mut pacer = Pacer::new(Pacing::default(), Time::default());
         pacer.set_idle_share(idle_share);
         for _ in 0..50 {
             assert!(!has_work || !pacer.has_credit());
-            pacer.adjust();
+            pacer.adjust(is_vote_awaited);
         }
         pacer.rate()
     }
@@ -278,6 +285,13 @@ mod tests {
     }
 
     #[test]
+    fn only_work_that_a_vote_waits_for_speeds_up_with_a_quarter_of_the_time_to_spare() {
+        let pacing = Pacing::default();
+        assert_eq!(rate_if(0.25, true, true), pacing.ceiling_bytes_per_second);
+        assert_eq!(rate_if(0.25, true, false), pacing.floor_bytes_per_second);
+    }
+
+    #[test]
     fn pulls_keep_to_the_floor_on_a_node_with_no_idle_time() {
         const ROW_BYTES: usize = 200;
         let (pacing, mut now) = (Pacing::default(), Time::default());
@@ -285,7 +299,7 @@ mod tests {
         pacer.set_idle_share(0.0);
         let mut pulled = 0;
         for tick in 0..2500_u32 {
-            _ = tick.is_multiple_of(50) && pacer.adjust();
+            _ = tick.is_multiple_of(50) && pacer.adjust(false);
             now += Duration::from_millis(2);
             pacer.refill(now);
             while pacer.has_time() && pacer.has_credit() {
@@ -303,7 +317,7 @@ mod tests {
         for _ in 0..50 {
             assert!(!pacer.has_credit());
             pacer.source_is_strained();
-            pacer.adjust();
+            pacer.adjust(false);
         }
         assert_eq!(pacer.rate(), 4 * pacer.pacing.floor_bytes_per_second);
         assert!(!pacer.is_strained());

@@ -270,8 +270,10 @@ impl Walk {
         if !self.send(turn, line, Sought::Fetch(fetch), likely) {
             return Asking::WaitsForLink;
         }
-        // It would only slow the small partitions of a node that has time to spare.
-        (turn.pacer).spend(cost::FETCHED * i64::from(turn.pacer.is_busy()));
+        // It would only slow the small partitions of a node that has time to spare, or whose clients wait for its vote.
+        if turn.pacer.is_busy() && turn.partitions.catching_up().is_empty() {
+            turn.pacer.spend(cost::FETCHED);
+        }
         for asked in stretches {
             let (whole, _) = self.to_fetch.pop_first().expect("they were the first");
             self.to_fetch
