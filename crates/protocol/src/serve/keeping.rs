@@ -108,7 +108,9 @@ impl Turn<'_> {
         if receipts.values().is_empty() {
             return Ok(Row::default());
         }
-        let aliases = self.store.file_receipts(key, receipts)?;
+        let aliases = self
+            .store
+            .file_receipts(self.settings.level, key, receipts)?;
         if !aliases.is_empty() {
             let note = Taking::noting_twins(&*self.store.row(key)?, &aliases);
             let merged = self.keep_bare(key, &aliases.merge(&note))?;

@@ -147,7 +147,7 @@ impl Store {
         let dots = row.next_receipts(actor, records.len() as u64);
         (records.iter_mut().zip(dots.dots())).for_each(|(record, dot)| record.dot = dot);
         let receipts = Receipts::new(records, Dots::default());
-        self.file_receipts(key, &receipts)?;
+        self.file_receipts(crate::Level::V13, key, &receipts)?;
         let row = Row::clone(&row).with_receipts(row.receipts().or(&receipts.dots()));
         let (id, digest) = self.replace(key, row)?;
         self.changes.note(id, digest, self.staging.filling_batch());

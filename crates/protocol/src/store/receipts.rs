@@ -98,7 +98,7 @@ impl Store {
     }
 
     /// What is kept in memory of receipts and their ids.
-    pub(super) fn receipt_bytes(&self) -> usize {
+    pub fn receipt_bytes(&self) -> usize {
         let filters = self.filters.kept.iter().flatten().map(Filter::bytes);
         self.recent_receipts.bytes() + self.bales.bytes() + filters.sum::<usize>()
     }
@@ -155,6 +155,7 @@ impl Store {
     /// those before the receipts' dots. Doing it again changes nothing.
     pub fn file_receipts(
         &mut self,
+        level: Level,
         key: &Key,
         receipts: &Receipts,
     ) -> Result<Row, StoreUnavailable> {
@@ -179,7 +180,7 @@ impl Store {
         let own = outcome.and(own)?;
 
         let is_bulk = by_id.len() >= found.len() + LEAST_IN_BALE
-            && self.feed.level >= Some(Level::V14)
+            && level >= Level::V14
             && self.bales.has_room();
         let (mut found, mut baling) = (found.into_iter().peekable(), Baling::default());
         let mut aliases = Vec::new();
@@ -255,6 +256,10 @@ impl Store {
         }
     }
 
+    pub fn has_recent_receipts(&self, key: &Key) -> bool {
+        self.has_receipts && self.recent_receipts.has_any(self.id_of(key))
+    }
+
     /// The busiest last.
     pub fn rows_with_many_recent_receipts(&self) -> Vec<RowId> {
         self.recent_receipts.busy_rows()
@@ -265,9 +270,9 @@ impl Store {
         self.recent_receipts.has(self.id_of(key), receipt)
     }
 
-    /// All the receipts of a key that were filed after a batch, if they are in memory.
-    pub fn receipts_after(&self, key: &Key, batch: Option<u64>) -> Option<&[Filed]> {
-        self.recent_receipts.after(self.id_of(key), batch?)
+    /// All the receipts of a key that some owner may lack, if they are in memory. Every owner has the batch `everywhere`.
+    pub fn unsettled_receipts(&self, key: &Key, everywhere: Option<u64>) -> Option<&[Filed]> {
+        self.recent_receipts.unsettled(self.id_of(key), everywhere)
     }
 
     /// Keeps the latest receipts that a reader has fetched from other nodes, for the next one's context.
@@ -292,7 +297,7 @@ impl Store {
             return Ok(context);
         }
         let latest = LazyCell::new(|| row.receipts().latest(LATEST));
-        let context = match self.receipts_after(key, everywhere) {
+        let context = match self.unsettled_receipts(key, everywhere) {
             Some([]) => return Ok(Bytes::new()),
             Some(lone) => {
                 let lone = lone.iter().map(|it| &it.0);

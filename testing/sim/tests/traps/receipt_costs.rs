@@ -7,7 +7,6 @@ use cartwheel_checker::{Read, Request, Write};
 use cartwheel_sim::{Cluster, Host, add, cart, millis, seconds};
 
 use crate::known_issues::{add_alone, cluster_of};
-use crate::sharing::strict;
 use crate::{neighbours, nine};
 
 const A: Host = 0;
@@ -106,34 +105,82 @@ fn reads_at_a_heal_compare_a_carts_idempotency_keys_once() {
 
 /// Each side has too many receipts for a push or an answer, and the first twenty adds to each cart went through both.
 #[test]
-fn no_read_waits_for_a_busy_carts_receipts_at_a_heal() {
+fn a_busy_carts_receipts_cross_a_healed_link_before_any_read_asks_for_them() {
     let keys = Vec::from_iter((0..3).map(|it| cart(&format!("{{k}}{it}"))));
     let (mut cluster, [a, _, c]) = nine(&keys[0]);
     cluster.isolate(&[&neighbours(&cluster, a)[..], &[a]].concat());
     for number in 0..600 {
         let of_c = number + 600 * u64::from(number >= 20);
         for (side, id) in [(a, number), (c, of_c)] {
-            let write = Write {
-                idempotency_key: Some(id),
-                ..add("mug", 1)
-            };
-            (keys.iter()).for_each(|key| _ = cluster.begin(side, key, write.clone()));
+            (keys.iter()).for_each(|key| _ = cluster.begin(side, key, keyed(id, "mug")));
         }
         cluster.run_for(millis(5));
     }
     cluster.run_for(seconds(8));
     cluster.hold(|item| item.is_background() && item.carries_rows());
     cluster.mend_all();
-    let reads = Vec::from_iter(keys.iter().cycle().take(1000).map(|key| {
-        cluster.run_for(millis(2));
-        cluster.submit(c, key, Request::Read(strict(2)))
-    }));
-    reads.iter().for_each(|read| _ = cluster.wait(*read));
-    let times = reads.iter().map(|it| cluster.operation(*it));
-    let longest = times.map(|it| it.end - it.start).max();
-    assert!(longest < Some(35_000_000), "one took {longest:?} ns");
-    assert_eq!(cluster.says(reads[0]), "600 mug");
-    assert_eq!(cluster.says(reads[999]), "1180 mug");
+    cluster.run_for(seconds(1));
+    let levelled = cluster.counters().get("receipts_levelled");
+    assert!(levelled > 2000, "only {levelled} have moved");
+    for key in &keys {
+        let read = cluster.read(c, key);
+        assert_eq!(cluster.says(read), "1180 mug");
+        let took = cluster.operation(read).end - cluster.operation(read).start;
+        assert!(took < 35_000_000, "it took {took} ns");
+    }
+    assert_eq!(cluster.counters().get("receipts_levelled"), levelled);
+    cluster.release();
+    cluster.finish();
+}
+
+fn keyed(number: u64, item: &str) -> Write {
+    Write {
+        idempotency_key: Some(number),
+        ..add(item, 1)
+    }
+}
+
+/// C has restarted, and stays behind. Each of its voters has an add that has reached nobody else.
+#[test]
+fn an_owner_without_a_vote_reads_keyed_adds_in_one_round_and_counts_a_retry_once() {
+    for (at_b, expected) in [(2, "1 hat, 2 mug"), (1, "1 hat, 1 mug")] {
+        let key = cart("k");
+        let (mut cluster, [a, b, c]) = nine(&key);
+        cluster.save(a, &cart("{k}other"), add("pen", 1));
+        cluster.kill(c);
+        cluster.run_for(seconds(10));
+        cluster.hold(move |item| item.to == c && item.is_background());
+        cluster.start(c);
+        cluster.run_for(seconds(3));
+        cluster.save(a, &key, keyed(0, "hat"));
+        cluster.run_for(millis(100));
+        cluster.hold(move |item| [a, b].contains(&item.from) && item.may_bring_write());
+        cluster.begin(a, &key, keyed(1, "mug"));
+        cluster.begin(b, &key, keyed(at_b, "mug"));
+        cluster.run_for(millis(20));
+        let read = cluster.read(c, &key);
+        assert_eq!(cluster.says(read), expected);
+        let took = cluster.operation(read).end - cluster.operation(read).start;
+        assert!(took < 35_000_000, "it took {took} ns");
+        cluster.release();
+        cluster.finish();
+    }
+}
+
+/// The large side has its attempt on two disks, so its readers push nothing ahead.
+#[test]
+fn a_read_of_a_settled_copy_counts_once_the_retry_that_its_voter_has() {
+    let key = cart("k");
+    let (mut cluster, [a, b, _]) = nine(&key);
+    cluster.isolate(&[&neighbours(&cluster, b)[..], &[b]].concat());
+    for side in [a, b] {
+        cluster.save(side, &key, keyed(1, "mug"));
+    }
+    cluster.run_for(seconds(8));
+    cluster.hold(move |item| item.is_background() && [item.from, item.to].contains(&b));
+    cluster.mend_all();
+    cluster.run_for(seconds(3));
+    assert_eq!(cluster.shows(a, &key), "1 mug");
     cluster.release();
     cluster.finish();
 }

@@ -51,6 +51,8 @@ pub(crate) struct Subject {
     /// The largest copy that any of its readers has memory for.
     pub max_bytes: usize,
     own: Option<Glimpse>,
+    /// Of the receipts in this node's row, even if that may not answer.
+    tips: Option<Tips>,
     /// Some answer has a page for it.
     has_news: bool,
     pub setback: Option<Setback>,
@@ -168,7 +170,8 @@ impl Subject {
             false => key.clone(),
         };
         let (state, mut setback) = (turn.partitions.of(partition), None);
-        let may_answer = state.is_owner
+        let is_owner = state.is_owner;
+        let may_answer = is_owner
             && state.readiness > Readiness::WriteOnly
             && !turn.may_be_reverted
             && !turn.store.has_unsynced_expiry(key);
@@ -190,8 +193,18 @@ impl Subject {
             setback = too_large(&page, max_bytes);
             setback.is_none().then_some(Glimpse { page, row, digest })
         };
+        let own = may_answer.then(glimpse).flatten();
+        let tips = match &own {
+            Some(own) => Tips::of(own.row.receipts()),
+            // The voters' copies of a row that is being written may differ, and this node must then keep both.
+            None if is_owner && turn.store.has_recent_receipts(key) => {
+                (turn.store.receipt_dots(key).ok()).and_then(|it| Tips::of(&it))
+            }
+            None => None,
+        };
         Self {
-            own: may_answer.then(glimpse).flatten(),
+            own,
+            tips,
             key: key.clone(),
             partition,
             max_bytes,
@@ -240,9 +253,8 @@ impl Subject {
 
     /// The share of a ballot that it takes, of [`Ballot::ROOM`].
     pub fn weight(&self) -> usize {
-        let (tips, bytes) = self.own.as_ref().map_or((0, 0), |own| {
-            (Tips::most_of(own.row.receipts()), own.page.row.len())
-        });
+        let tips = self.tips.as_ref().map_or(0, Tips::count);
+        let bytes = self.own.as_ref().map_or(0, |it| it.page.row.len());
         let in_question = BYTES_PER_KEY + BYTES_PER_TIP * tips;
         in_question.max(bytes * QUESTION_BYTES / OWN_ROWS_BYTES)
     }
@@ -387,7 +399,7 @@ impl Ballot {
         let asked = |it: &Subject| Asked {
             key: it.key.clone(),
             have: it.own.as_ref().map(|own| own.digest),
-            tips: (it.own.as_ref()).and_then(|own| Tips::of(own.row.receipts())),
+            tips: it.tips.clone(),
         };
         let question = |is_holder: bool| {
             let sought = particulars.map_or(&[][..], |it| &it.sought);
@@ -476,14 +488,16 @@ impl Ballot {
                 None => is_own_shown = true,
             }
         }
-        let mut others = Vec::new();
+        let (mut others, mut records) = (Vec::new(), None);
         let is_unshared = terms.is_without_vote
             && (pages.iter()).any(|it| is_own_shown || it.row != pages[0].row);
         let (encoded, row, is_everywhere) = match (own, &pages[..]) {
             (Some(own), []) => (own.page.row.clone(), own.row.clone(), None),
             _ if is_unshared => {
                 let own = own.as_ref().map(|it| &*it.row);
-                let (encoded, row) = unshared::merge(turn, name, &pages, own)?;
+                let (encoded, row, lone) = unshared::merge(turn, name, &pages, own)?;
+                (row.receipts().is_empty() || terms.has_safe_copies).then_some(())?;
+                records = Some(lone);
                 (encoded, row, Some(false))
             }
             (None, [first, rest @ ..]) if rest.iter().all(|it| it.row == first.row) => {
@@ -492,7 +506,7 @@ impl Ballot {
             }
             (Some(own), [page])
                 if terms.leaves_voter_to_pulls
-                    && own.row.receipts().is_empty()
+                    && (own.row.receipts().is_empty() || turn.settings.w > 1)
                     && turn.votes_in(*partition)
                     && !turn.store.has_unsynced_expiry(key)
                     && settled::is_settled(turn, *partition, own.digest) =>
@@ -557,7 +571,8 @@ impl Ballot {
         let has_receipts = !only_shows && !row.receipts().is_empty();
         let mut found = Box::new(page::of_cart(encoded, row, terms.is_degraded));
         if has_receipts {
-            found.records = self.subjects[place].records(turn, terms, &pages, &found)?;
+            found.records =
+                records.or_else(|| self.subjects[place].records(turn, terms, &pages, &found))?;
         }
         if terms.is_degraded || is_unshared {
             idempotency::mark_as_degraded(&mut found.records);

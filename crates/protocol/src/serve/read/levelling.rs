@@ -62,6 +62,8 @@ pub(crate) struct Levelling {
     waiter: Waiter,
     /// The rows that it has yet to survey, the busiest last, if it is ahead of their readers.
     ahead: Option<Vec<RowId>>,
+    /// Owners that a survey has found catching up. They pull all that they lack, and no read waits for that.
+    without_votes: Vec<NodeId>,
     legs: Vec<Leg>,
     /// Those that may have more pages, the next one last.
     open: Vec<usize>,
@@ -99,12 +101,16 @@ impl Leg {
     }
 
     /// From an owner that is warming up. `None` unless this node has a cart there, and owns it.
-    fn to_survey(turn: &mut Turn, row: RowId) -> Option<Self> {
+    fn to_survey(turn: &mut Turn, row: RowId, without_votes: &[NodeId]) -> Option<Self> {
         let (owners, (_, back)) = (
             turn.view.ring().owners(row.partition),
             turn.peers.warming_up()?,
         );
-        let back = Vec::from_iter(owners.iter().filter(|it| back.contains(it)));
+        let back = Vec::from_iter(
+            owners
+                .iter()
+                .filter(|it| back.contains(it) && !without_votes.contains(it)),
+        );
         let from = **back.get(usize::from(row.hash[6]).checked_rem(back.len())?)?;
         let key = turn.store.slot(row).ok()?.name()?;
         (owners.contains(&turn.me) && key.space() == Space::Cart).then(|| Self {
@@ -166,6 +172,7 @@ impl Levelling {
                 count: 1,
             },
             ahead: None,
+            without_votes: Vec::new(),
             open: (0..legs.len()).rev().collect(),
             legs,
             transits: Vec::new(),
@@ -234,7 +241,7 @@ impl Levelling {
                 self.send(leg, (Stage::Fetching, receipts), request);
                 taken += OVERHEAD + receipts;
             } else if let Some(row) = self.ahead.as_mut().and_then(Vec::pop) {
-                if let Some(leg) = Leg::to_survey(turn, row) {
+                if let Some(leg) = Leg::to_survey(turn, row, &self.without_votes) {
                     let request = leg.giving(Receipts::default());
                     self.legs.push(leg);
                     self.send(self.legs.len() - 1, (Stage::Surveying, 0), request);
@@ -270,6 +277,9 @@ impl Levelling {
         self.last_reply = turn.now;
         turn.peers.prolong_warm_up();
         match (transit.stage, reply) {
+            (Stage::Surveying, Reply::Shared(shared)) if shared.owners.is_none() => {
+                self.without_votes.push(from)
+            }
             (Stage::Surveying, Reply::Shared(shared)) => {
                 if let Ok(own) = turn.store.receipt_dots(&leg.key) {
                     leg.take_survey(&own, &shared.receipts);

@@ -133,7 +133,7 @@ impl Unsettled {
         (turn.peers.pushed.copies.get(&place).is_none_or(is_due)).then_some(())?;
         let (key, held) = (turn.store.with_name(&self.key).ok()?, self.row.receipts());
         let everywhere = turn.partitions.everywhere.through(turn.partition_of(&key));
-        let lacked = match turn.store.receipts_after(&key, everywhere) {
+        let lacked = match turn.store.unsettled_receipts(&key, everywhere) {
             Some(unsettled) => held.and(&unsettled.iter().map(|it| it.0.dot.span()).collect()),
             None => held.latest(LATEST),
         };

@@ -2,13 +2,14 @@
 
 use cartwheel_causal::{Dots, Span};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::idempotency::LATEST;
 
 /// A read fetches and compares so many at a time.
 pub(in crate::serve) const MAX_FETCHED: u64 = 8192;
 /// It fetches no more than this of those that it can do without. That covers the writes in flight on a hot cart.
-const FEW: u64 = 256;
+pub(super) const FEW: u64 = 256;
 const MAX_TIPS: usize = 16;
 
 /// The receipts of one copy.
@@ -111,7 +112,7 @@ impl Compared<'_> {
 /// Roughly which receipts a reader has: where each lane ends. With these, a replica's first answer mostly has the values that
 /// the read needs.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Tips(Vec<([u8; 2], u64)>);
+pub(crate) struct Tips(SmallVec<[([u8; 2], u64); 3]>);
 
 fn short_name(span: Span) -> [u8; 2] {
     let [.., low, high] = span.lane.0.to_le_bytes();
@@ -122,13 +123,12 @@ impl Tips {
     /// `None` if they would take more than they save.
     pub(super) fn of(dots: &Dots) -> Option<Self> {
         let last = dots.spans().filter(|it| it.end == dots.end_of(it.lane));
-        let tips = Vec::from_iter(last.map(|it| (short_name(it), it.end)).take(MAX_TIPS + 1));
+        let tips = SmallVec::from_iter(last.map(|it| (short_name(it), it.end)).take(MAX_TIPS + 1));
         (tips.len() <= MAX_TIPS).then_some(Self(tips))
     }
 
-    /// How many there may be.
-    pub(super) fn most_of(dots: &Dots) -> usize {
-        dots.spans().take(MAX_TIPS).count()
+    pub(super) fn count(&self) -> usize {
+        self.0.len()
     }
 
     /// Those of a replica's receipts that the reader is likely to want.

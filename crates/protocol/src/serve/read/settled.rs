@@ -2,6 +2,7 @@
 //!
 //! After a long outage most reads find that, until pulls have caught up. [Sharing](super::sharing) would send the voter nothing
 //! if W owners have this node's copy on disk, and would have this node take the rest. So that is done here, with no further state.
+//! Those owners have its receipts too, so only the voter's go in the context.
 
 use std::sync::Arc;
 
@@ -30,19 +31,23 @@ pub(super) fn merge(
     page: &Page,
 ) -> Option<(Bytes, Arc<Row>, Vec<Row>)> {
     let theirs = Row::decode(&page.row).ok()?;
-    let has_receipts = |row: &Row| !row.receipts().is_empty();
-    if has_receipts(&own.row) || has_receipts(&theirs) || unshared::strands(&own.row, &theirs) {
+    if unshared::strands(&own.row, &theirs) {
         return None;
     }
-    let (encoded, row) = if own.row.has_merged(&theirs) {
+    let (mine, yours) = (own.row.receipts(), theirs.receipts());
+    let (encoded, row) = if own.row.has_merged(&theirs) && mine.includes(yours) {
         (own.page.row.clone(), own.row.clone())
     } else {
         own.mend(turn, name, (page, &theirs)).then_some(())?;
-        match theirs.has_merged(&own.row) {
+        match theirs.has_merged(&own.row) && yours.includes(mine) {
             true => (page.row.clone(), Arc::new(theirs.clone())),
             false => {
                 let row = own.row.merge(&theirs);
-                (row.encode().into(), Arc::new(row))
+                let encoded = Bytes::from(row.encode());
+                // The store has compared their receipts, and would have the aliases of any twins.
+                let may_hide_twins = !(mine.includes(yours) || yours.includes(mine));
+                (!may_hide_twins || turn.store.slot(name).ok()?.bytes() == encoded).then_some(())?;
+                (encoded, Arc::new(row))
             }
         }
     };

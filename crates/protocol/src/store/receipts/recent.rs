@@ -22,6 +22,8 @@ pub(crate) const BUSY_ROW: usize = if cfg!(test) { 2 } else { 24 };
 const MOST_BUSY_ROWS: usize = 8192;
 /// They keep each sweep and each rehash short.
 const SHARDS: usize = 32;
+/// What reads have left stays for half a minute after the last.
+const READ_SWEEPS: u32 = 10 * SHARDS as u32;
 const LEAST_SHARD_BYTES: usize = 64 << 10;
 
 /// A receipt, and the batch that takes it to the disk.
@@ -65,6 +67,9 @@ pub(in crate::store) struct RecentReceipts {
     sweeps: u32,
     /// The last batch with a receipt whose row has been dropped from here.
     dropped_through: PartitionMap<u64>,
+    /// The last such batch that every owner was known to have. That knowledge lapses with each change of the members and each lost
+    /// session, and an outage would not renew it. But no owner votes without what it then had.
+    settled_through: PartitionMap<u64>,
     /// The last batch with receipts of each key, until that is on disk.
     unsynced: Map<RowId, u64>,
     synced: Option<u64>,
@@ -123,6 +128,7 @@ impl RecentReceipts {
             shard_bytes: LEAST_SHARD_BYTES.max(bytes / SHARDS),
             sweeps: 0,
             dropped_through: PartitionMap::default(),
+            settled_through: PartitionMap::default(),
             unsynced: Map::default(),
             synced: None,
         }
@@ -183,11 +189,16 @@ impl RecentReceipts {
     /// Goes through one shard, and drops the rows whose receipts every owner has.
     pub fn sweep(&mut self, everywhere_through: impl Fn(Partition) -> Option<u64>) {
         self.sweeps = self.sweeps.wrapping_add(1);
-        let now = self.sweeps;
+        let (now, mut settled) = (self.sweeps, std::mem::take(&mut self.settled_through));
         self.drop_rows(now as usize % SHARDS, |row, it| {
-            let is_being_read = it.read.is_some() && now.wrapping_sub(it.used) < SHARDS as u32;
-            !is_being_read && it.after(everywhere_through(row.partition)).is_empty()
+            let is_settled = it.after(everywhere_through(row.partition)).is_empty();
+            if let Some(&(_, batch)) = it.filed.last().filter(|_| is_settled) {
+                let through = settled.get_or_insert_with(row.partition, || batch);
+                *through = batch.max(*through);
+            }
+            is_settled && (it.read.is_none() || now.wrapping_sub(it.used) >= READ_SWEEPS)
         });
+        self.settled_through = settled;
     }
 
     pub fn note_filed(&mut self, row: RowId, receipts: &[&Receipt], batch: u64) {
@@ -249,6 +260,10 @@ impl RecentReceipts {
         (*made_of == of).then(|| context.clone())
     }
 
+    pub fn has_any(&self, row: RowId) -> bool {
+        self.of(row).is_some_and(|it| !it.filed.is_empty())
+    }
+
     /// The busiest last.
     pub fn busy_rows(&self) -> Vec<RowId> {
         let rows = self.shards.iter().flat_map(|it| &it.rows);
@@ -307,8 +322,9 @@ impl RecentReceipts {
         (self.of(row)).and_then(|it| it.latest_first().find(has_its_dot)) == Some(receipt)
     }
 
-    /// All that were filed after a batch, the oldest first, unless some have been dropped.
-    pub fn after(&self, row: RowId, batch: u64) -> Option<&[Filed]> {
+    /// All that some owner may lack, the oldest first, unless any have been dropped. Every owner has the batch `everywhere`.
+    pub fn unsettled(&self, row: RowId, everywhere: Option<u64>) -> Option<&[Filed]> {
+        let batch = everywhere.max(self.settled_through.get(row.partition).copied())?;
         let (others_through, filed) = match self.of(row) {
             Some(it) => (Some(&it.others_through), it.after(Some(batch))),
             None => (self.dropped_through.get(row.partition), &[][..]),

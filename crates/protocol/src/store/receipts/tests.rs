@@ -41,8 +41,13 @@ fn delta(receipt: &Receipt) -> Parcel {
 }
 
 fn keep(store: &mut Store, parcel: &Parcel) {
-    store.feed.level.get_or_insert(Level::NEWEST);
-    let aliases = store.file_receipts(&parcel.key, &parcel.receipts).unwrap();
+    keep_at(Level::NEWEST, store, parcel);
+}
+
+fn keep_at(level: Level, store: &mut Store, parcel: &Parcel) {
+    let aliases = store
+        .file_receipts(level, &parcel.key, &parcel.receipts)
+        .unwrap();
     let row = parcel.open().unwrap().merge(&aliases);
     store.merge(parcel, &row).unwrap();
 }
@@ -250,9 +255,8 @@ fn receipts_that_come_in_bulk_take_one_entry_by_id_until_there_is_time_and_are_k
     for (level, bales) in [(Level::V13, 0), (Level::V14, 2)] {
         let disk = Memory::default();
         let mut store = disk.open();
-        store.feed.level = Some(level);
-        keep(&mut store, &in_bulk(0, 0..100));
-        keep(&mut store, &in_bulk(0, 100..200));
+        keep_at(level, &mut store, &in_bulk(0, 0..100));
+        keep_at(level, &mut store, &in_bulk(0, 100..200));
         disk.sync(&mut store, 0);
         assert_eq!(entries_with(&disk, layout::BALES), bales);
         assert_eq!(entries_with(&disk, layout::ATTEMPTS), 200 - 100 * bales);
@@ -316,10 +320,16 @@ fn a_lone_copys_context_has_its_latest_receipts_but_for_those_known_to_be_everyw
     assert_eq!(in_context(&mut store, batches[3]), all[4..]);
     assert_eq!(in_context(&mut store, batches[5]), []);
     assert_eq!(in_context(&mut store, None), all);
-    (0..100).for_each(|_| store.sweep_receipts(|_| batches[5]));
-    assert_eq!(store.recent_receipts.bytes(), 0);
-    assert_eq!(in_context(&mut store, batches[5]), []);
+    store.recent_receipts.forget();
     assert_eq!(in_context(&mut store, batches[3]), all);
+
+    keep(&mut store, &delta(&attempt(0, 6, 6)));
+    disk.sync(&mut store, 0);
+    let synced = store.synced_batch();
+    (0..400).for_each(|_| store.sweep_receipts(|_| synced));
+    assert_eq!(store.recent_receipts.bytes(), 0);
+    keep(&mut store, &delta(&attempt(0, 7, 7)));
+    assert_eq!(in_context(&mut store, None), [attempt(0, 7, 7)]);
 }
 
 #[test]
@@ -329,7 +339,7 @@ fn the_receipts_in_memory_are_bounded_while_an_owner_is_away() {
     for number in 0..20_000_u32 {
         let key = Key::new(Space::Cart, &number.to_le_bytes()).unwrap();
         let receipts = Receipts::new(vec![attempt(0, 0, number)], Dots::default());
-        store.file_receipts(&key, &receipts).unwrap();
+        store.file_receipts(Level::NEWEST, &key, &receipts).unwrap();
         if number % 100 == 0 {
             disk.sync(&mut store, 0);
             store.sweep_receipts(|_| None);
