@@ -5,7 +5,7 @@ summary: "plain requests bypass hyper, for 16 to 32% more throughput."
 
 # A fast path for plain HTTP requests
 
-*2027-01-04. Status: current. It was [measured again](#measured-again) on 2027-01-05.*
+*2027-01-04. Status: current. It was [measured again](#measured-again) on 2027-01-05, and connections are now [taken back](#taking-the-connection-back) from hyper.*
 
 **Decision.** Small, well-formed reads and writes of carts bypass hyper, the HTTP library, and are handled by a short
 parser of our own. Any other request hands its connection to hyper for good. This gave 16 to 32% more operations per
@@ -60,6 +60,19 @@ the fast path and one without, at 105,000 requests a second each. Of three pairs
 | With the fast path | 14,330; 14,712 | 1,036; 840 | 153; 153 |
 
 The fast path does 17% more, and HTTP has no CPU to spare at the target's rate, so it stays. A quarter of the remaining time is the kernel's, in one `send` and one `recv` for each request.
+
+## Taking the connection back
+
+*2027-01-10.* A shop logs in and checks out on the connections that its reads use, so in time its whole pool was hyper's. So was any connection that had sent a context of 16 KiB. And hyper's route rendered a busy cart again for each reader.
+The benchmark sends only plain requests, and showed none of that.
+
+Now hyper has a connection only until it has answered. With half closes allowed it reads nothing while it answers, so its first read after an answer is for the next head. We hold that read back, wait until all is flushed, and take its unparsed bytes.
+Framing is still hyper's alone. Its route for carts uses the kept replies too, and a plain request may have 64 headers, where it was 24.
+
+With a generator that opened each connection with `/health/reads`, a node of the old build took 1.20 times the CPU of two new ones, and 1.02 times with the usual opening. That is one run each, at 9,000 operations a second. So such a shop's requests cost 15% less.
+A request that is not plain now pays for setting hyper up, which was not timed.
+
+We also thought of finding the end of any request ourselves, and giving hyper only those bytes. That would be a second reading of doubtful lengths, which the fast path exists to avoid.
 
 ## Wrong guesses
 

@@ -64,12 +64,8 @@ pub async fn serve_connection(
         farewell: None,
     };
     let mut stopping = pin!(stop.comes().fuse());
-    // The task's waker never changes, so it need be left there only once.
-    let mut is_first_round = true;
     let rounds = poll_fn(|cx| {
-        if (std::mem::take(&mut is_first_round) || stop.has_come())
-            && stopping.poll_unpin(cx).is_ready()
-        {
+        if stopping.poll_unpin(cx).is_ready() {
             connection.farewell = Some(Box::new(Farewell::begin()));
         }
         connection.take_turn(cx)
