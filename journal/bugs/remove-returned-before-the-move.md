@@ -12,7 +12,7 @@ summary: "a node that did not answer counted as having nothing to move."
 **Cause.** It waited for the nodes that reported a move, and a silent one reports none. `join` and `leave` share that code.
 
 **Fix.** They wait for every node that is to get partitions. If one stays unreachable for a minute they fail, and name it. Waiting without end would hang a script that removes two dead nodes in turn.
-At first, nodes of a data center that was silent as a whole were not waited for, since the runbook has a dead one removed node by node. But silence does not say that it is dead: with two nodes in it, one dead and one paused, `remove` still exited with 0 and nothing moved.
+At first, nodes of a data center that was silent as a whole were not waited for, since the runbook has a dead one removed node by node. But silence does not say that it is dead: with two nodes in it, one dead and one paused, `remove` still exited with 0 after a second, and nothing moved. It now exits with 1 after a minute.
 Now only the operator's order to retire the data center excuses them.
 
 **Cost.** Removing one of two dead nodes can take a minute, and end with an error. So can removing a dead data center's nodes before it is retired. `--no-wait` avoids that.
