@@ -46,6 +46,8 @@ pub(crate) struct Local {
     pub settings: Settings,
     /// The clock that timers run on. It stands still while the node is paused.
     pub now: Time,
+    /// The [work clock](crate::PauseDetector), for catching up and pulls. Saturation does not slow it.
+    pub work_now: Time,
     /// The driver's clock, for the one thing that a pause must not hide: the age of an acknowledgement.
     pub real_now: Time,
     /// The clock by which leases are waited out. No one step of the machine's clock moves it far, so it may run slow.
@@ -56,6 +58,8 @@ pub(crate) struct Local {
     /// Changes whenever the disk is opened or dropped. Nothing learnt about it outlives that.
     pub run: Id,
     pub run_began: Time,
+    /// The same moment on the work clock.
+    pub work_began: Time,
     /// The run began on a disk that had never been part of a cluster.
     pub is_first_run: bool,
     /// The node founded the cluster in this run, and has yet to vote in any partition.
@@ -126,11 +130,13 @@ impl Local {
             now,
             real_now: now,
             steady_now: now,
+            work_now: now,
             wall_clock: WallClock::default(),
             agreement: Agreement::default(),
             horizon: Horizon::default(),
             run: Id(0),
             run_began: now,
+            work_began: now,
             is_first_run: false,
             is_founding: false,
             awaits_seeds: false,
@@ -190,6 +196,7 @@ impl Local {
 
     pub fn open_disk(&mut self, disk: Recovered) {
         (self.run, self.run_began) = (self.new_id(), self.now);
+        self.work_began = self.work_now;
         let mut stored = self.store.adopt(disk);
         self.counters.rows_salvaged += stored.rows_salvaged;
         self.view.founded |= stored.founded;
@@ -311,7 +318,7 @@ impl Local {
     /// Trusts the disk no more than after a restart.
     pub fn catch_up_again(&mut self) {
         self.run = self.new_id();
-        self.run_began = self.now;
+        (self.run_began, self.work_began) = (self.now, self.work_now);
         (self.is_first_run, self.is_founding) = (false, false);
         self.fenced_at = self.now;
         self.late_check = None;

@@ -143,6 +143,7 @@ impl Kind {
             | Self::Announced
             | Self::Alarm
             | Self::Unfollow
+            | Self::Restless
             | Self::Backfill
             | Self::Reverted
             | Self::AskForReceipts

@@ -136,6 +136,7 @@ message_kinds! {
         Body::Serve(Item::Freed(_)) => Freed: "freed",
         Body::Serve(Item::Alarm(..)) => Alarm: "alarm",
         Body::Serve(Item::Unfollow(_)) => Unfollow: "unfollow",
+        Body::Serve(Item::WhichAreRestless(..) | Item::Restless(_)) => Restless: "restless",
         Body::Serve(Item::Reverted(_)) => Reverted: "reverted",
         Body::Request(ReplicaRequest::Mend(_)) => Mend: "mend",
         Body::Request(ReplicaRequest::Backfill(..)) => Backfill: "backfill",

@@ -62,7 +62,9 @@ pub struct Node {
     /// On the driver's clock.
     next_tick: Time,
     next_beat: Time,
-    /// How far its own clock was behind the driver's, when that was last [made up for](Self::hasten_pulls_of_holders).
+    /// Background work also has a beat at this time on the work clock, unless there has been one by then.
+    next_work_beat: Time,
+    /// How far its work clock was behind the driver's, when that was last [made up for](Self::hasten_pulls_of_holders).
     clock_lag: Duration,
     pauses: PauseDetector,
     gate: Gate,
@@ -98,6 +100,7 @@ impl Node {
             local,
             next_tick: now,
             next_beat: now,
+            next_work_beat: now,
             clock_lag: Duration::ZERO,
             pauses: PauseDetector::new(now),
             gate: Gate::Open,
@@ -179,7 +182,11 @@ impl Node {
         let local = &mut self.local;
         local.peers.tick();
         self.coordinator.tick(local);
-        if local.now >= self.next_beat {
+        let is_work_beat = is_beat || local.work_now >= self.next_work_beat;
+        if is_work_beat {
+            self.next_work_beat = local.work_now + BEAT;
+        }
+        if is_beat {
             self.next_beat = local.now + BEAT;
 
             self.gossip.beat(local);
@@ -209,6 +216,8 @@ impl Node {
             self.beat_volumes();
             // A read can end without being made, as when the disk fails.
             self.resume();
+        } else if is_work_beat {
+            self.background.beat(local);
         }
         let local = &mut self.local;
         self.background.tick(local);
@@ -217,8 +226,8 @@ impl Node {
             .sweep(local, self.coordinator.room_for_sweeps());
         self.coordinator.sweep(local, due);
         self.next_tick = now + (self.next_beat - local.now);
-        if self.hasten_pulls_of_holders() || is_beat || self.repair.is_busy() {
-            self.advance_repair(is_beat);
+        if self.hasten_pulls_of_holders() || is_work_beat || self.repair.is_busy() {
+            self.advance_repair(is_work_beat);
         }
         self.finish();
     }
@@ -733,9 +742,10 @@ impl Node {
     fn begin(&mut self, now: Time) {
         let epoch = self.pauses.epoch();
         let previous = self.local.real_now;
-        let running = self.pauses.observe(previous, now);
+        let [running, working] = self.pauses.observe(previous, now);
         if self.gate.lets_channel_run() {
             self.local.now += running;
+            self.local.work_now += working;
         }
         self.local.steady_now += running.min(LONGEST_STEP);
         self.local.real_now = previous.max(now);

@@ -155,7 +155,7 @@ pub(crate) fn of(
         settled: false,
         lacks_rows: background.lacks_rows(local)
             || repair.lacks_rows(&local.store, &local.partitions, |it| local.is_reachable(it)),
-        behind: repair.behind(local.now, |it| local.is_reachable(it)),
+        behind: repair.behind(local.work_now, |it| local.is_reachable(it)),
         time_left: repair.time_left(|it| local.is_reachable(it)),
         is_sending: repair.returning().any(|it| local.is_reachable(it)),
         disk_works: local.store.is_open(),

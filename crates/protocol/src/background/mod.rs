@@ -74,7 +74,7 @@ impl Background {
     }
 
     pub fn tick(&mut self, local: &mut Local) {
-        let seconds = local.pacer.refill(local.now);
+        let seconds = local.pacer.refill(local.work_now);
         local.links.refill(seconds);
         for dc in local.links.take_asks() {
             let after = self.last_lender.unwrap_or(local.me).0.wrapping_add(1);

@@ -15,6 +15,7 @@ mod inquest;
 #[cfg(test)]
 mod known_issues;
 mod late_orders;
+mod lull;
 mod orders;
 mod outvoted;
 mod ports;

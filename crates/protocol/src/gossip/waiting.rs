@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use cartwheel_ring::{Awaits, Member, NodeId, Ring};
 
-use crate::Time;
+use super::lull::Lull;
+use crate::partition_set::PartitionSet;
 use crate::serve::Turn;
 use crate::store::Digest;
 use crate::time::millis;
+use crate::{Level, Time};
 
 /// Between two changes, since each costs every member a new ring.
 const REST: Duration = millis(1000);
@@ -21,12 +23,17 @@ pub(super) struct Waiting {
     step: Option<Step>,
     /// An owner counts as present once it has answered since then.
     asked: Option<Time>,
+    /// Those that it has found away. Once any is back, it waits for a [lull](super::lull).
+    missed: BTreeSet<NodeId>,
+    lull: Lull,
 }
 
 /// A record that awaits fewer, and the owners of the partitions that it moves.
 struct Step {
     record: Member,
     owners: BTreeSet<NodeId>,
+    /// Those partitions, for as long as they wait for a lull.
+    moving: PartitionSet,
 }
 
 impl Waiting {
@@ -37,6 +44,11 @@ impl Waiting {
         me: &Member,
         away: BTreeSet<NodeId>,
     ) -> Option<Member> {
+        // A founding loads its members so that many seem away.
+        if turn.settings.level >= Level::V14 && !turn.peers.is_founding() {
+            self.missed.extend(&away);
+        }
+        let is_any_back = !self.missed.is_subset(&away);
         if turn.now < self.rests_until {
             return None;
         }
@@ -45,7 +57,11 @@ impl Waiting {
             self.step = longest_step(turn, me, &basis.1);
             self.basis = Some(basis);
         }
-        if let Some(Step { owners, .. }) = &mut self.step {
+        if let Some(Step { owners, moving, .. }) = &mut self.step {
+            if is_any_back && !moving.is_empty() {
+                self.lull.has_come(turn, moving).then_some(())?;
+                (*moving, self.asked) = Default::default();
+            }
             let asked = *self.asked.get_or_insert(turn.now);
             owners.retain(|it| !turn.peers.has_answered_since(*it, asked));
             if !owners.is_empty() {
@@ -54,7 +70,9 @@ impl Waiting {
             }
         }
         (self.rests_until, self.asked) = (turn.now + REST, None);
-        Some(self.step.take()?.record)
+        let record = self.step.take()?.record;
+        self.lull = Lull::default();
+        Some(record)
     }
 }
 
@@ -78,6 +96,7 @@ fn longest_step(turn: &Turn, me: &Member, away: &BTreeSet<NodeId>) -> Option<Ste
         members.merge(record.clone().into());
         let (ring, before) = (Ring::new(layout, &members), named.len());
         let (mut all_owners, mut is_blocked) = (BTreeSet::new(), false);
+        let mut moving = PartitionSet::default();
         for partition in layout.all_partitions() {
             let (owners, own) = (ring.owners(partition), turn.partitions.of(partition));
             // A leaver that has never voted in a partition is of no use to it.
@@ -86,6 +105,7 @@ fn longest_step(turn: &Turn, me: &Member, away: &BTreeSet<NodeId>) -> Option<Ste
                 continue;
             }
             all_owners.extend(owners.iter());
+            moving.insert(partition);
             if owners.iter().any(|it| away.contains(it)) {
                 is_blocked = true;
                 named.extend(ring.eventual_owners(partition).into_iter().filter(may_name));
@@ -95,6 +115,7 @@ fn longest_step(turn: &Turn, me: &Member, away: &BTreeSet<NodeId>) -> Option<Ste
             return Some(Step {
                 record,
                 owners: all_owners,
+                moving,
             });
         } else if named.len() == before {
             return None;

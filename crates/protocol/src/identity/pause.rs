@@ -7,6 +7,9 @@
 //! waits for a processor. All that the node asks for is then late, and its peers often share the machine or the overload. To
 //! turn to others, raise alarms and make holders would only add to the work. With a slow clock it does what a prompt node would.
 //! The same goes for a node that stays **saturated**, with never a moment to spare.
+//!
+//! Catching up and pulls have a clock of their own, the **work clock**, which only starvation slows. They are what ends many an
+//! overload, and the pacer already keeps them to a small share of the time that the node gets.
 
 use std::time::Duration;
 
@@ -34,6 +37,8 @@ pub struct PauseDetector {
     next_tick: Time,
     /// The share of the time that counts as running.
     rate: f64,
+    /// The same for the work clock.
+    work_rate: f64,
     /// The most that saturation leaves of that. It is above 1 while a burst may still pass.
     ceiling: f64,
 }
@@ -44,6 +49,7 @@ impl PauseDetector {
             epoch: PauseEpoch::default(),
             next_tick: now,
             rate: 1.0,
+            work_rate: 1.0,
             ceiling: 2.0,
         }
     }
@@ -53,11 +59,12 @@ impl PauseDetector {
     }
 
     /// Takes note of an event at `now`, which follows one at `previous`. Returns how much of the time between
-    /// the two the node was running, as far as it can tell.
-    pub(crate) fn observe(&mut self, previous: Time, now: Time) -> Duration {
-        let passed = ((now - previous).as_micros() as f64 * self.rate).ceil();
-        let running =
-            Duration::from_micros(passed as u64).min((self.next_tick - previous) + HICCUP);
+    /// the two the node was running, as far as it can tell: by the clock of its patience, and by the work clock.
+    pub(crate) fn observe(&mut self, previous: Time, now: Time) -> [Duration; 2] {
+        let running = [self.rate, self.work_rate].map(|rate| {
+            let passed = ((now - previous).as_micros() as f64 * rate).ceil();
+            Duration::from_micros(passed as u64).min((self.next_tick - previous) + HICCUP)
+        });
         self.epoch = self.epoch_at(now);
         self.next_tick = self.next_tick.max(now);
         running
@@ -72,7 +79,8 @@ impl PauseDetector {
 
     /// The node has lately waited for a processor for this share of its time. Says whether that, or the last, makes it starved.
     pub(crate) fn note_wait(&mut self, share: f64) -> bool {
-        let rate = ((1.0 - share) / (1.0 - STARVED_FROM)).clamp(SLOWEST, self.ceiling.min(1.0));
+        self.work_rate = ((1.0 - share) / (1.0 - STARVED_FROM)).clamp(SLOWEST, 1.0);
+        let rate = self.work_rate.min(self.ceiling);
         std::mem::replace(&mut self.rate, rate).min(rate) < 1.0
     }
 
@@ -106,8 +114,8 @@ mod tests {
         let woken = start + millis(5000);
         let after = detector.epoch_at(woken);
         assert_ne!(after, before);
-        assert_eq!(detector.observe(start, woken), millis(125));
-        assert_eq!(detector.observe(woken, woken + millis(1)), millis(1));
+        assert_eq!(detector.observe(start, woken), [millis(125); 2]);
+        assert_eq!(detector.observe(woken, woken + millis(1)), [millis(1); 2]);
         assert_eq!(detector.epoch_at(woken + millis(1)), after);
     }
 
@@ -117,6 +125,7 @@ mod tests {
         let rates = [1.0, 0.8, 1.0, 1.0, 1.0, 1.0, 0.8, 0.8].map(|share| {
             detector.note_load(share, BURST);
             detector.note_wait(0.0);
+            assert_eq!(detector.work_rate, 1.0);
             detector.rate
         });
         assert_eq!(rates, [1.0, 1.0, 1.0, 0.5, 0.25, 0.125, 0.5, 1.0]);
@@ -129,7 +138,7 @@ mod tests {
             let mut detector = PauseDetector::new(start);
             assert_eq!(detector.note_wait(share), share > 0.5);
             let running = detector.observe(start, start + millis(16));
-            assert_eq!(running, Duration::from_micros(micros));
+            assert_eq!(running, [Duration::from_micros(micros); 2]);
             assert_ne!(detector.epoch_at(start + millis(400)), detector.epoch());
         }
     }

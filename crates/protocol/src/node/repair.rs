@@ -57,11 +57,11 @@ impl Node {
         }
     }
 
-    /// An overload slows the node's clock, and with it the pulls that would end holdings, although those add to the load. So they are given
+    /// Starvation slows the work clock, and with it the pulls that would end holdings, although those add to the load. So they are given
     /// back the time that it has lost. Says whether they have been.
     pub(super) fn hasten_pulls_of_holders(&mut self) -> bool {
         let local = &mut self.local;
-        let lost = (local.real_now - local.now).saturating_sub(self.clock_lag);
+        let lost = (local.real_now - local.work_now).saturating_sub(self.clock_lag);
         if lost < WORKING_TICK {
             return false;
         }
@@ -184,7 +184,8 @@ fn in_turn<T>(local: &mut Local, work: impl FnOnce(&mut Turn) -> T) -> T {
     let is_silent = |dc| detector.is_silent(dc, view.size_of_dc(dc), now);
     work(&mut Turn {
         me,
-        now,
+        now: local.work_now,
+        slow_now: now,
         real_now: local.real_now,
         run: local.run,
         w: local.settings.w,

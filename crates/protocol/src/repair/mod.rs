@@ -71,7 +71,10 @@ const MAX_SCANNED: u64 = 1024;
 /// All that pulls may touch.
 pub(crate) struct Turn<'a> {
     pub me: NodeId,
+    /// The work clock.
     pub now: Time,
+    /// The clock of the node's other timers, for the times that it is given.
+    pub slow_now: Time,
     pub real_now: Time,
     /// The life of the disk.
     pub run: Id,
@@ -132,7 +135,7 @@ impl Turn<'_> {
         }
         self.store.begin_run();
         let outcome = step(self);
-        self.store.end_run(hold, outcome.is_err(), self.now);
+        self.store.end_run(hold, outcome.is_err(), self.slow_now);
         outcome
     }
 }

@@ -161,9 +161,9 @@ impl Source {
         };
         let reached = self.next_synced.take_if(|it| it.batch <= batch);
         let before = match turn.store.awaited_batch() {
-            None => turn.now,
+            None => turn.slow_now,
             Some(batch) => {
-                let before = turn.now;
+                let before = turn.slow_now;
                 self.next_synced.get_or_insert(Synced { batch, before });
                 (reached.or(self.synced)).map_or(Time::default(), |it| it.before)
             }
@@ -247,7 +247,7 @@ impl Source {
         if !new.is_empty() {
             self.share(turn, new);
         }
-        self.last_survey = turn.now;
+        self.last_survey = turn.slow_now;
     }
 
     /// Drops the part of the log that all have pulled. A keeper that has had no news is made to move its cursors on.

@@ -103,6 +103,9 @@ pub(crate) enum Item {
     Reverted(super::reverts::RevertSign),
     /// "Read this cart through a [relay](super::relay)." Since level 13.
     Crowded(Key),
+    /// "I am waiting to move these, under this member list." Since level 14, as is the answer.
+    WhichAreRestless(Digest, Steps),
+    Restless(Steps),
 }
 
 /// The sender gives no more turns in a partition, and the writes that it gave any are saved.

@@ -167,6 +167,14 @@ impl Serve {
                 self.numbering.close(turn, from, tag, outcome);
                 self.saving.call_off(turn, (from, tag));
             }
+            Item::WhichAreRestless(members, asked) => {
+                let restless = turn.restless(members, &asked);
+                turn.peers.send(from, Item::Restless(restless.steps()))
+            }
+            Item::Restless(steps) => {
+                let partitions = steps.partitions().take_while(|it| turn.partitions.has(*it));
+                turn.peers.restless.insert(from, partitions.collect());
+            }
             Item::Alarm(concern, audience) => turn.peers.probe_audience(concern, audience),
             Item::Unfollow(scope) => turn.peers.excuse(from, Some(scope)),
         }

@@ -172,6 +172,15 @@ impl Cluster {
         }
     }
 
+    /// The same for one whose clients have taken all its time.
+    pub fn note_saturation(&mut self, host: Host, window: Duration) {
+        if self.is_awake(host) {
+            let now = self.machines[host].clock.read(self.now);
+            let process = self.machines[host].process.as_mut().expect("it is awake");
+            (process.node).note_starvation(now, window, window, Duration::ZERO);
+        }
+    }
+
     pub fn mend_cpu(&mut self, host: Host) {
         let machine = &mut self.machines[host];
         let Some(fault) = machine.starving.take() else {

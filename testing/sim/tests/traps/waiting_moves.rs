@@ -1,7 +1,7 @@
 //! A join or a leave waits for absent owners, and the previous owner votes meanwhile.
 
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, seconds};
+use cartwheel_sim::{Cluster, Host, Meaning, Shape, add, cart, seconds};
 
 const A: Host = 0;
 const B: Host = 1;
@@ -101,6 +101,46 @@ fn one_dead_member_holds_up_only_its_own_partitions() {
     assert!(cluster.remove(THIRD_DATACENTER[2], A));
     cluster.finish();
     assert!(0 < at_first && at_first < owned(&cluster, joiner));
+}
+
+/// A joiner in each of two data centers waits out an outage of the third, with writes on both sides. They take the same partitions.
+fn with_waiting_mirrors() -> (Cluster, [Host; 2]) {
+    let (mut cluster, keys) = stocked([0; 3]);
+    let joiners = [0, 1].map(|dc| cluster.join_with_care(dc));
+    cluster.isolate(&THIRD_DATACENTER);
+    cluster.run_for(seconds(20));
+    for key in &keys {
+        for entry in [A, THIRD_DATACENTER[0]] {
+            cluster.save(entry, key, add("pen", 1));
+        }
+    }
+    (cluster, joiners)
+}
+
+#[test]
+fn moves_that_have_waited_out_an_outage_take_one_voter_at_a_time() {
+    let (mut cluster, joiners) = with_waiting_mirrors();
+    cluster.mend_all();
+    let is_moving_in =
+        |it: &Cluster, host| it.node(host).unwrap().voting_partitions().count() < owned(it, host);
+    assert!(cluster.run_until(seconds(60), |it| {
+        assert!(!joiners.iter().all(|host| is_moving_in(it, *host)));
+        (joiners.iter()).all(|host| owned(it, *host) > 0 && !is_moving_in(it, *host))
+    }));
+    cluster.finish();
+}
+
+#[test]
+fn they_also_wait_for_the_owners_to_catch_up_but_not_for_ever() {
+    let (mut cluster, joiners) = with_waiting_mirrors();
+    cluster.hold(|item| item.means(Meaning::PullsRows));
+    cluster.mend_all();
+    cluster.run_for(seconds(60));
+    assert!(joiners.iter().all(|it| owned(&cluster, *it) == 0));
+    cluster.run_for(seconds(3600));
+    assert!(joiners.iter().all(|it| owned(&cluster, *it) > 0));
+    cluster.release();
+    cluster.finish();
 }
 
 /// It cannot tell at first that it is no joiner.

@@ -110,11 +110,11 @@ impl CatchUp {
             (self.progress, self.asked, self.draft) = Default::default();
             return;
         }
-        if !local.view.founded || local.now < self.next_plan || self.has_slices_left() {
+        if !local.view.founded || local.work_now < self.next_plan || self.has_slices_left() {
             return;
         }
         let dear = local.partitions.catching_up().len() * usize::from(local.pacer.is_busy());
-        self.next_plan = local.now + ASK_INTERVAL + REST_PER_PARTITION * dear as u32;
+        self.next_plan = local.work_now + ASK_INTERVAL + REST_PER_PARTITION * dear as u32;
 
         // Pings leave a list alone while it is changing, and when hundreds of nodes start together it would go on
         // changing for minutes. This node is waiting for it, so it helps the list along.
@@ -320,7 +320,7 @@ impl CatchUp {
         let taken = self
             .asked
             .values()
-            .filter(|asked| local.now - asked.at < ASK_INTERVAL)
+            .filter(|asked| local.work_now - asked.at < ASK_INTERVAL)
             .count();
         let mut turns = if self.is_list_steady(local, STEADY_PER_MEMBER) {
             TURNS.saturating_sub(taken)
@@ -348,7 +348,7 @@ impl CatchUp {
                 turns = turns.saturating_sub(1);
                 let asked = self.asked.entry(ask).or_default();
                 *asked = Asked {
-                    at: local.now,
+                    at: local.work_now,
                     times: asked.times.saturating_add(1),
                 };
                 partitions.sort_unstable();
@@ -361,11 +361,12 @@ impl CatchUp {
     fn has_rested(&self, local: &Local, ask: Ask, rest: Duration) -> bool {
         self.asked
             .get(&ask)
-            .is_none_or(|asked| local.now - asked.at >= rest)
+            .is_none_or(|asked| local.work_now - asked.at >= rest)
     }
 
     fn is_list_steady(&self, local: &Local, per_member: Duration) -> bool {
-        local.now - self.list_changed >= per_member * local.view.present().len().min(1000) as u32
+        local.work_now - self.list_changed
+            >= per_member * local.view.present().len().min(1000) as u32
     }
 
     /// The members that are out of reach, sorted. A node whose disk has failed or hangs replies to pings, so it is
@@ -596,7 +597,7 @@ impl CatchUp {
                     consider_inheriting(local, partition, progress);
                 }
                 if is_first_sync || is_news {
-                    self.next_plan = local.now;
+                    self.next_plan = local.work_now;
                 }
                 if votes {
                     self.consider_forgetting(local, seats)
@@ -631,14 +632,14 @@ impl CatchUp {
     fn check_epoch(&mut self, local: &Local) {
         let basis = Basis {
             members: local.view.digest(),
-            old_acknowledgements_expired: local.now - local.run_began
+            old_acknowledgements_expired: local.work_now - local.work_began
                 >= ACKNOWLEDGEMENT_LIFE + CLOCK_SLACK,
         };
         if basis != self.basis {
             let list_changed = if basis.members == self.basis.members {
                 self.list_changed
             } else {
-                local.now
+                local.work_now
             };
             let has_leavers = local
                 .view

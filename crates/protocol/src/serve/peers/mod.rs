@@ -34,6 +34,7 @@ use self::quorums::KnownQuorums;
 pub(crate) use self::quorums::Quorums;
 use super::{Concern, CopyNews, Item, Reply, Request, State, Tag, ToReplica, Word};
 use crate::message::Id;
+use crate::partition_set::PartitionSet;
 use crate::timing::health::LONGEST_PRESUMED_ROUND_TRIP;
 use crate::timing::serve::{
     ALARM_AFTER, CATCHING_UP_MEMORY, GIVE_UP, GIVE_UP_IF_BEHIND, GIVE_UP_IF_HEARD, HUNG_PATIENCE,
@@ -59,6 +60,8 @@ pub(crate) struct Peers {
     pub arrears: arrears::Arrears,
     pub pushed: super::Pushed,
     pub patches: super::read::patching::Patches,
+    /// What each owner has said in the last round of a move that waits for a lull.
+    pub restless: Map<NodeId, PartitionSet>,
     following: Following,
     me: NodeId,
     /// How many there were at the end of the last turn.
@@ -211,6 +214,7 @@ impl Peers {
             arrears: Default::default(),
             pushed: Default::default(),
             patches: Default::default(),
+            restless: Map::default(),
             following: Following::default(),
             me,
             members: 0,

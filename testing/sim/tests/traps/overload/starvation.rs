@@ -106,6 +106,29 @@ fn late_writes_in_an_overload_turn_short_only_for_prompt_stand_ins() {
     assert!((1..55).contains(&episodes), "{episodes} episodes");
 }
 
+/// Its clients' reads are dear until it votes, so it would stay saturated.
+#[test]
+fn a_saturated_joiner_moves_in_at_the_usual_pace() {
+    let mut cluster = thirty();
+    for number in 0..3000 {
+        let key = cart(&number.to_string());
+        cluster.begin(cluster.owners(&key)[0], &key, add(&"mug".repeat(80), 1));
+        cluster.run_for(millis(1));
+    }
+    cluster.run_for(seconds(5));
+    let joiner = cluster.join(0);
+    cluster.run_until(seconds(5), |it| {
+        (it.node(joiner)).is_some_and(|it| it.is_founded() && it.status().owned_partitions > 0)
+    });
+    for _ in 0..100 {
+        cluster.note_saturation(joiner, WINDOW);
+        cluster.run_for(WINDOW);
+    }
+    let status = cluster.node(joiner).unwrap().status();
+    assert!(status.owned_partitions > 0);
+    assert_eq!(status.catching_up, 0);
+}
+
 #[test]
 fn a_starved_holder_is_known_within_two_seconds_of_a_heal() {
     let (key, mut cluster) = (cart("k"), thirty());
