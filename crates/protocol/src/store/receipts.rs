@@ -256,6 +256,11 @@ impl Store {
         }
     }
 
+    pub fn receipts_in_memory(&self, key: &Key, wanted: &Dots) -> Receipts {
+        let values = self.recent_receipts.among(self.id_of(key), wanted);
+        Receipts::new(values, Dots::default())
+    }
+
     pub fn has_recent_receipts(&self, key: &Key) -> bool {
         self.has_receipts && self.recent_receipts.has_any(self.id_of(key))
     }

@@ -137,8 +137,10 @@ impl Unsettled {
             Some(unsettled) => held.and(&unsettled.iter().map(|it| it.0.dot.span()).collect()),
             None => held.latest(LATEST),
         };
+        // Nobody waits for what is cold, so it would be as cold at the next read.
+        let receipts = turn.store.receipts(&key, held, &lacked, usize::MAX);
         let parcel = Parcel {
-            receipts: turn.store.receipts(&key, held, &lacked, usize::MAX).ok()?,
+            receipts: receipts.unwrap_or_else(|_| turn.store.receipts_in_memory(&key, &lacked)),
             ..Parcel::bare(key, self.encoded.clone())
         };
         let share = ToReplica::Share {
