@@ -75,6 +75,7 @@ pub struct Status {
     pub held_reads: usize,
     pub unsynced_bytes: usize,
     pub cached_bytes: usize,
+    pub receipt_bytes: usize,
     /// What the log of changed keys takes on disk.
     pub change_log_bytes: u64,
     /// The same for what the change feed keeps.
@@ -182,6 +183,7 @@ pub(crate) fn of(
         held_reads: local.store.held_reads(),
         unsynced_bytes: local.store.unsynced_bytes(),
         cached_bytes: local.store.cached_bytes(),
+        receipt_bytes: local.store.receipt_bytes(),
         change_log_bytes: local.store.change_log_bytes(),
         feed_bytes: local.store.feed.extent().map_or(0, |it| it.end - it.start),
         awaiting_witness: load.awaiting_witness,
