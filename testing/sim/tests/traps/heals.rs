@@ -154,6 +154,30 @@ fn a_read_takes_what_its_settled_copy_lacks_and_shares_nothing() {
     cluster.finish();
 }
 
+/// The row has been pushed once, so no further push brings the voter the last swap.
+#[test]
+fn a_read_after_a_heal_still_shares_a_request_that_only_its_own_copy_has() {
+    let key = cart("k");
+    let (mut cluster, [a, b, _]) = long_cut(&key);
+    swap(&mut cluster, b, &key, ["cap", "ink"]);
+    cluster.hold(|item| item.means(Meaning::AnswersPull));
+    cluster.mend_all();
+    cluster.run_for(seconds(3));
+    cluster.save(a, &key, add("box", 1));
+    let mut swap = remove(cluster.read(a, &key), "pen");
+    swap.changes.push(Change::Add("jar".into(), 1));
+    assert_eq!(cluster.counters().get("rows_pushed"), 1);
+
+    cluster.hold(move |item| {
+        item.to != a && item.may_bring_write() || item.means(Meaning::AnswersPull)
+    });
+    cluster.save(a, &key, on_one_node(swap));
+    assert_eq!(cluster.shows(a, &key), "1 box, 1 ink, 1 jar");
+    assert_eq!(cluster.counters().get("reads_shared"), 1);
+    cluster.release();
+    cluster.finish();
+}
+
 /// The side that was cut off took no write, so there is no holder.
 #[test]
 fn a_read_takes_one_round_trip_for_as_long_as_its_voter_lags() {
