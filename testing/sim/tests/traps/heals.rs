@@ -168,9 +168,7 @@ fn a_read_after_a_heal_still_shares_a_request_that_only_its_own_copy_has() {
     swap.changes.push(Change::Add("jar".into(), 1));
     assert_eq!(cluster.counters().get("rows_pushed"), 1);
 
-    cluster.hold(move |item| {
-        item.to != a && item.may_bring_write() || item.means(Meaning::AnswersPull)
-    });
+    cluster.hold(move |item| item.to != a && item.may_bring_write());
     cluster.save(a, &key, on_one_node(swap));
     assert_eq!(cluster.shows(a, &key), "1 box, 1 ink, 1 jar");
     assert_eq!(cluster.counters().get("reads_shared"), 1);

@@ -53,6 +53,8 @@ pub(crate) struct Subject {
     own: Option<Glimpse>,
     /// Of the receipts in this node's row, even if that may not answer.
     tips: Option<Tips>,
+    /// That was not pushed, since W owners were known to have it. The store may have forgotten so by the time that the answer comes.
+    was_settled: bool,
     /// Some answer has a page for it.
     has_news: bool,
     pub setback: Option<Setback>,
@@ -208,6 +210,7 @@ impl Subject {
             key: key.clone(),
             partition,
             max_bytes,
+            was_settled: false,
             has_news: false,
             setback,
         }
@@ -299,17 +302,21 @@ impl Ballot {
         else {
             return;
         };
-        for subject in places.map(|it| &self.subjects[it]) {
+        for place in places {
+            let subject = &mut self.subjects[place];
+            subject.was_settled = (subject.own.as_ref())
+                .is_some_and(|it| settled::is_settled(turn, subject.partition, it.digest));
             let settled = (turn.partitions.everywhere).on_w_through(subject.partition);
             if let Some(Glimpse { page, row, digest }) = &subject.own
                 && subject.key.space() == Space::Cart
                 && !page.row.is_empty()
+                && !subject.was_settled
                 && !settled.is_some_and(|batch| {
                     (turn.peers.pushed).has_left_alone(
                         turn.store.id_of(&subject.key),
                         batch,
                         returned,
-                    ) || turn.store.has_had_since(*digest, batch)
+                    )
                 })
             {
                 poll.ahead.push(Unsettled {
@@ -509,7 +516,8 @@ impl Ballot {
                     && (own.row.receipts().is_empty() || turn.settings.w > 1)
                     && turn.votes_in(*partition)
                     && !turn.store.has_unsynced_expiry(key)
-                    && settled::is_settled(turn, *partition, own.digest) =>
+                    && (self.subjects[place].was_settled
+                        || settled::is_settled(turn, *partition, own.digest)) =>
             {
                 let (encoded, row);
                 (encoded, row, others) = settled::merge(turn, name, own, page)?;
@@ -589,6 +597,7 @@ impl Ballot {
             let mut page = page.clone();
             page.is_everywhere |= self.run == turn.run && turn.is_everywhere(key, &page.row);
             reading.take_own(turn.me, page, row.clone(), *digest);
+            reading.was_own_settled = self.run == turn.run && self.subjects[place].was_settled;
         }
         for answer in &self.answers {
             reading.take(turn, answer, answer.page_at(place).cloned())?;

@@ -70,6 +70,8 @@ pub(crate) struct Reading {
     /// The distinct pages that have come. The coordinator's own, if it has one, is the first.
     copies: SmallVec<[Page; 2]>,
     own: Option<Digest>,
+    /// W owners were known to have that as the ballot began.
+    was_own_settled: bool,
     /// The merge of their rows.
     merged: Option<Arc<Row>>,
     /// The last of them may have stranded an edit.
@@ -111,6 +113,7 @@ impl Reading {
             answered: SmallVec::new(),
             copies: SmallVec::new(),
             own: None,
+            was_own_settled: false,
             merged: None,
             may_strand: false,
             unfit: Vec::new(),

@@ -23,7 +23,7 @@ use smallvec::SmallVec;
 
 use super::levelling::{Leg, MANY};
 use super::receipts::{Compared, Differences, Held, MAX_FETCHED};
-use super::{Answered, Reading};
+use super::{Answered, Reading, settled};
 use crate::idempotency::carrying::MOST_CARRIED;
 use crate::idempotency::{self, Receipts};
 use crate::readiness::Readiness;
@@ -542,9 +542,9 @@ impl Reading {
     fn settled_copy<'a>(&self, turn: &Turn, shown: &'a [Shown]) -> Option<&'a Row> {
         let own = shown.iter().find(|it| it.node == turn.me && it.votes)?;
         let is_first = |it: &super::Answered| it.node == turn.me && it.copy == Some(0);
-        let batch = (turn.partitions.everywhere).on_w_through(turn.partition_of(&self.read.key))?;
-        (self.answered.iter().any(is_first) && turn.store.has_had_since(self.own?, batch))
-            .then_some(&own.row)
+        let (partition, digest) = (turn.partition_of(&self.read.key), self.own?);
+        let is_settled = self.was_own_settled || settled::is_settled(turn, partition, digest);
+        (self.answered.iter().any(is_first) && is_settled).then_some(&own.row)
     }
 
     fn shown(&self) -> SmallVec<[Shown; 3]> {
