@@ -426,6 +426,24 @@ impl Poll {
             || may_seek_far && self.seek_caretakers(turn, CARETAKERS_SOUGHT)
     }
 
+    /// A search asks a dozen nodes, and a move may last for hours. So the partition's next read begins with those that counted.
+    pub fn remember_caretakers(&self, turn: &mut Turn) {
+        let found = (self.owners.digest(), self.caretakers(turn).collect());
+        *(turn.peers.caretakers).get_or_insert_with(self.partitions[0], Default::default) = found;
+    }
+
+    /// Says whether any had not been asked.
+    pub fn recall_caretakers(&mut self, turn: &Turn) -> bool {
+        let known = (turn.peers.caretakers.get(self.partitions[0])).filter(|(owners, _)| {
+            *owners == self.owners.digest() && self.newcomers().next().is_some()
+        });
+        let known = known.map_or(&[][..], |(_, nodes)| nodes);
+        let will_do = |it: &NodeId| !self.has_turned_to(*it) && turn.peers.will_answer(*it);
+        let due = Few::from_iter(known.iter().copied().filter(will_do));
+        due.iter().for_each(|it| self.add(*it));
+        !due.is_empty()
+    }
+
     fn seek_caretakers(&mut self, turn: &Turn, depth: usize) -> bool {
         let is_in_reach = |node| turn.peers.standing(node, Duty::Reading) != Standing::Silent;
         let mut added = 0;

@@ -59,6 +59,24 @@ fn assert_shopping_goes_on(cluster: &mut Cluster, keys: &[Key]) {
 }
 
 #[test]
+fn only_a_partitions_first_read_searches_for_its_caretakers() {
+    let (mut cluster, keys) = stocked(Shape {
+        nodes_per_dc: 9,
+        ..Shape::default()
+    });
+    let joiners = join_slowly(&mut cluster, &[0, 1, 2]);
+    let key = key_of_all(&cluster, &keys, &joiners);
+    let asks = cluster.count_if_any(|it| it.is(Kind::Ask));
+    let [first, second] = [(); 2].map(|()| {
+        let before = asks.get();
+        assert_eq!(cluster.shows(joiners[0], &key), "1 mug");
+        cluster.run_for(millis(200));
+        asks.get() - before
+    });
+    assert!(first > 12 && second <= 5, "{first}, and then {second}");
+}
+
+#[test]
 fn joins_in_several_data_centers_stop_no_reads() {
     for dcs in [&[0, 1][..], &[0, 1, 2]] {
         for nodes_per_dc in [3, 9] {

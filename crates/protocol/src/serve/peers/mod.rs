@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use cartwheel_channel::{Channel, Event, HANDFUL, SILENT, SMALL_ITEM_BYTES, Track, Verdict};
 use cartwheel_ring::NodeId;
+use smallvec::SmallVec;
 
 use self::blocked::Backlog;
 use self::blocked::Blocked;
@@ -34,6 +35,7 @@ use self::quorums::KnownQuorums;
 pub(crate) use self::quorums::Quorums;
 use super::{Concern, CopyNews, Item, Reply, Request, State, Tag, ToReplica, Word};
 use crate::message::Id;
+use crate::partition_map::PartitionMap;
 use crate::partition_set::PartitionSet;
 use crate::timing::health::LONGEST_PRESUMED_ROUND_TRIP;
 use crate::timing::serve::{
@@ -62,6 +64,8 @@ pub(crate) struct Peers {
     pub patches: super::read::patching::Patches,
     /// What each owner has said in the last round of a move that waits for a lull.
     pub restless: Map<NodeId, PartitionSet>,
+    /// The caretakers that last made up a read's quorum, with the digest of the owners then.
+    pub caretakers: PartitionMap<(u32, SmallVec<[NodeId; 2]>)>,
     following: Following,
     me: NodeId,
     /// How many there were at the end of the last turn.
@@ -215,6 +219,7 @@ impl Peers {
             pushed: Default::default(),
             patches: Default::default(),
             restless: Map::default(),
+            caretakers: PartitionMap::default(),
             following: Following::default(),
             me,
             members: 0,

@@ -173,9 +173,13 @@ impl Canvass {
             ..self.tally(turn)
         };
         if quorum::is_complete(&tally) {
+            let has_caretakers = tally.votes > self.poll.voters().count();
+            if has_caretakers {
+                self.poll.remember_caretakers(turn);
+            }
             let (counters, if_so) = (&mut *turn.counters, |it| keys as u64 * u64::from(it));
             counters.leased_reads += if_so(quorum::is_leased(&tally));
-            counters.reads_with_caretakers += if_so(tally.votes > self.poll.voters().count());
+            counters.reads_with_caretakers += if_so(has_caretakers);
             counters.covered_reads += if_so(quorum::counts_cover_twice(&tally));
             return Verdict::Answer;
         }
@@ -206,6 +210,8 @@ impl Canvass {
         let is_stuck = !tally.outlook.expects_first_reply;
         if is_stuck && keys > 1 && self.may_differ_by_partition() {
             return Verdict::Split;
+        } else if is_stuck && !quorum::has_votes(&tally) && self.poll.recall_caretakers(turn) {
+            self.ask(turn, &mut tally, question);
         } else if is_stuck && !tally.has_copy && !self.has_sought_previous_owners {
             self.has_sought_previous_owners = true;
             self.poll.add_previous_owners(turn);
