@@ -112,7 +112,10 @@ fn longest_step(turn: &Turn, me: &Member, away: &BTreeSet<NodeId>) -> Option<Ste
             }
         }
         if !is_blocked {
-            return Some(Step {
+            // To name members gains nothing unless something moves. And one that is replaced beyond the cut holds up nothing at the heal.
+            let has_moved = |it| ring.owners(it) != turn.view.ring().owners(it);
+            let is_of_use = named.is_empty() || layout.all_partitions().any(has_moved);
+            return is_of_use.then_some(Step {
                 record,
                 owners: all_owners,
                 moving,

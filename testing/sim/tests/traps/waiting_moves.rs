@@ -143,6 +143,22 @@ fn they_also_wait_for_the_owners_to_catch_up_but_not_for_ever() {
     cluster.finish();
 }
 
+#[test]
+fn a_joiner_goes_on_waiting_when_it_hears_of_a_joiner_beyond_the_cut() {
+    let (mut cluster, joiners) = with_waiting_mirrors();
+    cluster.join_with_care(2);
+    let sides = |it: &Cluster| Vec::from_iter(it.hosts().filter(|host| it.dc(*host) == 2));
+    cluster.mend_all();
+    cluster.isolate(&sides(&cluster));
+    cluster.run_for(seconds(20));
+    cluster.hold(|item| item.means(Meaning::PullsRows));
+    cluster.mend_all();
+    cluster.run_for(seconds(20));
+    assert!(joiners.iter().all(|it| owned(&cluster, *it) == 0));
+    cluster.release();
+    cluster.finish();
+}
+
 /// It cannot tell at first that it is no joiner.
 #[test]
 fn a_member_on_an_empty_disk_keeps_its_partitions_in_an_outage() {
