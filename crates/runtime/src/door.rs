@@ -12,7 +12,7 @@ use std::time::Duration;
 use cartwheel_causal::{prefetch, prefetch_at};
 use cartwheel_protocol::{Reply, Request, Ticket, Time};
 use slab::Slab;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 
 use crate::clock;
 
@@ -89,12 +89,18 @@ impl Door {
     }
 
     pub fn room(self: &Arc<Self>) -> Option<Room<'_>> {
-        Some(Room(self, self.room.try_acquire().ok()?))
+        self.room.try_acquire().ok()?.forget();
+        Some(Room(self))
     }
 
-    pub async fn rooms(self: &Arc<Self>, count: usize) -> Vec<Room<'_>> {
-        let mut all = self.room.acquire_many(count as u32).await.ok();
-        std::iter::from_fn(|| Some(Room(self, all.as_mut()?.split(1)?))).collect()
+    pub async fn reserve(self: Arc<Self>, count: usize) -> Reservation {
+        let permit = self.room.acquire_many(count as u32).await;
+        let count = permit.map(|it| it.forget()).map_or(0, |()| count);
+        Reservation(self, count)
+    }
+
+    pub fn rooms(self: &Arc<Self>, mut reservation: Reservation) -> Vec<Room<'_>> {
+        Vec::from_iter((0..std::mem::take(&mut reservation.1)).map(|_| Room(self)))
     }
 
     pub fn waiting_requests(&self) -> usize {
@@ -103,7 +109,22 @@ impl Door {
 }
 
 /// Room for one request.
-pub struct Room<'a>(&'a Arc<Door>, SemaphorePermit<'a>);
+pub struct Room<'a>(&'a Arc<Door>);
+
+/// Room for so many, which borrows nothing.
+pub struct Reservation(Arc<Door>, usize);
+
+impl Drop for Room<'_> {
+    fn drop(&mut self) {
+        self.0.room.add_permits(1);
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.0.room.add_permits(self.1);
+    }
+}
 
 impl Room<'_> {
     pub fn submit(self, request: Request) -> Pending {
@@ -118,8 +139,7 @@ impl Room<'_> {
         {
             write.timestamp = clock::timestamp();
         }
-        let Self(door, permit) = self;
-        permit.forget();
+        let door = std::mem::ManuallyDrop::new(self).0;
         let mut lobby = door.lobby();
         lobby.tickets_issued = (lobby.tickets_issued + 1) % (1 << 31);
         let place = lobby.places.vacant_key();

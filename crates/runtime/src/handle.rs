@@ -12,7 +12,7 @@ use cartwheel_transport::Control;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::barrier::{Barrier, CutJob, PendingCut};
-use crate::door::{Door, Doorkeeper, Room, Stopped};
+use crate::door::{Door, Doorkeeper, Reservation, Room, Stopped};
 use crate::meter::Meter;
 use crate::{ClusterFile, ContextKeys, Level, clock};
 
@@ -122,14 +122,18 @@ impl Handle {
     }
 
     /// Waits, in turn, until there is room for so many requests. None if the node has stopped.
-    pub async fn rooms(&self, count: usize) -> Vec<Room<'_>> {
-        self.0.door.rooms(count).await
+    pub fn reserve(&self, count: usize) -> impl Future<Output = Reservation> + use<> {
+        self.0.door.clone().reserve(count)
+    }
+
+    pub fn rooms(&self, reservation: Reservation) -> Vec<Room<'_>> {
+        self.0.door.rooms(reservation)
     }
 
     /// Waits, in turn, until there is room for the request, and then for its reply.
     pub async fn call(&self, request: Request) -> Result<Reply, Stopped> {
         let since = clock::now();
-        let room = self.rooms(1).await.pop().ok_or(Stopped)?;
+        let room = self.rooms(self.reserve(1).await).pop().ok_or(Stopped)?;
         room.submit_as_of(since, request).await
     }
 

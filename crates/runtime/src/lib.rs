@@ -42,7 +42,7 @@ pub use cartwheel_transport::{
 pub use cluster_file::{ClusterFile, ClusterFileError, Secret, check_name};
 pub use context_keys::ContextKeys;
 pub use disk::Scrub;
-pub use door::{Pending, Room, Stopped};
+pub use door::{Pending, Reservation, Room, Stopped};
 pub use driver::{Driver, Parts};
 pub use endpoint::Endpoint;
 pub use founding::FoundingNote;

@@ -10,12 +10,13 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use cartwheel_protocol::Time;
-use cartwheel_runtime::clock;
+use cartwheel_runtime::{Reservation, clock};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use super::arrivals::Arrivals;
 use super::idle::{IdleTimer, looks_in};
+use super::queue::Waits;
 use super::{Credential, Limits, Pool, TooManyConnections};
 use crate::auth::{Proof, Role};
 use crate::presence::Presence;
@@ -54,6 +55,7 @@ pub struct Client {
     pub(super) held: [AtomicUsize; Pool::ALL.len()],
     /// When it first waited for each, as the number of its ticket.
     pub(super) first_tickets: [OnceLock<u64>; Pool::ALL.len()],
+    pub(super) waits: Waits<Reservation>,
     credential: AtomicU64,
     buffered: AtomicUsize,
     bytes_moved: AtomicU64,
@@ -81,6 +83,7 @@ impl Client {
             looks_as_stranger: 0.into(),
             held: Default::default(),
             first_tickets: Default::default(),
+            waits: Waits::default(),
             credential: Credential::STRANGERS.0.into(),
             buffered: 0.into(),
             bytes_moved: 0.into(),

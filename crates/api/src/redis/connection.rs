@@ -160,6 +160,9 @@ impl Connection<'_> {
             return Poll::Ready(Ok(()));
         }
         let is_waiting = read?.is_pending() && self.look_ahead.is_empty();
+        if look.is_pending() {
+            self.environment.client.step_out_of_line();
+        }
         ready!(look)?;
         self.was_paused = false;
         let has_started = match self.stage() {
