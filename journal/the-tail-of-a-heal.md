@@ -5,7 +5,7 @@ summary: "what the slowest reads waited for, and why repair no longer gives way.
 
 # A healed link warms up, and fewer rows go ahead of reads
 
-*2027-01-10. Status: current. It amends [second rounds](second-rounds.md), and takes back the giving way of [returning nodes](returning-nodes.md).*
+*2027-01-10. Status: current. It amends [second rounds](second-rounds.md), and takes back the giving way of [returning nodes](returning-nodes.md). [A later entry](the-heal-of-a-long-outage.md) mends some of what is left.*
 
 **Decision.** After a cut, a busy node of a small cluster takes its peers for silent 250 ms longer, while the channel replays what was lost. A read that began meanwhile ends without them.
 A holder pushes only the rows that it changed, and nobody pushes a row back. Pulls keep to their floor whatever the load.
