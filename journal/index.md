@@ -34,7 +34,9 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [A degraded write says what a deadline may have missed](flags-and-drops.md): a degraded write says what a deadline may have missed.
 - [Four losses after a revert that no proof excused](reverts-that-can-be-mended.md) (current, but for the refused set or put, which a later mechanism now mends along with saved ones): a refused edit, a twin, a decrement and a put in a pile are kept. A saved edit under a removed dot is not.
 - [A renewal that made no read waits for a second owner](seconding-renewals.md) (current, from level 13): one that made no read is turned back if its cart has expired there.
+- [Open bugs about deadlines, and what each would take](deadlines-that-stay-open.md): for six open bugs about deadlines, what a cure would take, or why there is none.
 - [Details end only with the last unit that a write can learn of](details-and-the-last-unit.md): a write that cannot spare them leaves a copy, and a removal that cannot look waits until it can.
+- [Receipts in a cut, and at its heal](receipts-at-a-heal.md): a busy cart's receipts move once, in bulk, and mostly before anyone waits for them.
 - [Seals and attestations](seals-and-attestations.md): two kinds of derived dead dots bound a hot cart's context through restarts, and its row through a cut.
 - [An edit that a revert has stranded is set aside, and saved again on proof](stranded-edits.md): a peer's cursor proves a revert, even across restarts.
 - [Every removal leaves a trace, so a deadline holds through a split](traces-of-removals.md): how a deadline outlives the lines that it saw, in a split.
@@ -121,6 +123,7 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [Pulls work on groups of partitions, in slices](pulls-by-the-group.md): cursors and confirmations as sets of bits, and slices of half a millisecond. Warming healed links gained nothing.
 - [A returning node catches up before it opens, and repair gives way](returning-nodes.md): a node that restarts in a busy cluster catches up before it opens, and pulls give way on a saturated one.
 - [An empty disk is filled with tables](shipping-tables.md): an empty disk is filled with sorted tables, past the log and the write buffer.
+- [The heal of a long outage costs clients what a short one does](the-heal-of-a-long-outage.md): after three minutes the log is cut and a heal is walks. They now wait for clients, keep to slices, and spare the hints.
 
 ## The disk
 
@@ -185,6 +188,7 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [Level 14, and searching unfinished upgrades](level-14.md): upgrades roll from 0.4.0, and the random search now runs at the level that an unfinished upgrade has.
 - [Tokens that are limited to some keys](limited-tokens.md): the doors check each parsed request against the token's prefixes, and refuse whatever they cannot narrow.
 - [A half-moved line counts once, however it comes back](lines-that-go-round.md) (current, from level 13): a retry copied a plain number that held its own first copy. It now first ends what has been passed on.
+- [A look with no memory reads ahead into a file](reading-ahead-into-a-file.md): a look for a close that has no memory goes on into a nameless file, since waiting for memory deadlocks with clients.
 - [Seconds behind](seconds-behind.md): a node counts from when it last had all that a source had, since the log has no times.
 - [Commands are timed at the door](timing-commands.md): what clients wait for, with their time in the socket.
 
@@ -241,18 +245,22 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [What the fixes of level 12 cost](cost-of-level-12.md): about 4% more CPU, which at the target's rate is seconds of queue.
 - [A test puts ceilings on what a request costs](ceilings-on-costs.md): a test counts what each kind of request takes.
 - [A write waits less for memory](cheaper-writes.md): fetching memory ahead took a ninth off a write, where the aim was half.
+- [A connection is fetched before its turn, and keeps no buffer](cold-connections.md): a connection's state is fetched before its turn, for 7% over HTTP. A quarter of the node is the kernel's, and nothing that we tried moved that.
 - [A busy entry's writes leave together](departures.md): a tenth less CPU for a node, for 2 to 8 ms of gathering. Why the loopback and convoys stay.
 - [Flushes and compactions run in idle time](flushes-in-idle-time.md): a flush took a fifth of a busy node's core for over a second.
 - [Packets leave in the middle of a turn, and the disk is synced half as often](halves-of-a-turn.md): packets leave twice in a turn, syncs come half as often, and fat LTO gained nothing that we could show.
 - [Why hot rows are long, and what was made cheaper](hot-rows.md): concurrent sets get a lane of their own, and unused dots no longer split a context.
 - [Rows merge in place](merging-in-place.md): a merge costs what its delta does. Encoding and decoding still cost what the row does.
+- [The owners of hot carts](owners-of-hot-carts.md): a hot cart's owner did work for each request that grew with the row, and the row grew with the backlog. Sharing that work doubled what an overloaded cart takes, and saved a fifth of its owner's time at the cap.
 - [Release builds are guided by a recorded profile](profile-guided-builds.md): a recorded profile takes a sixth off a node's CPU, and is kept in the repository so that every release build has it.
 - [A read through an owner that is catching up takes one round](reads-without-a-vote.md): it keeps what its two voters differ in, and marks the context.
 - [A crowded cart is read through a few relays, and its writes stay with its owners](relays.md): one cart through 600 nodes cost its owners 17 packets a request, and a stall of theirs became a storm.
 - [Large rows get room by their bytes](room-for-large-rows.md): a write that meets a row of over 64 KiB is turned back, and waits at its entry for room in bytes.
 - [A turn's writes are saved as one shipment](shipments.md) (current, from level 13): a ninth of the messages, whether writes are full or short. It splits where a replica tells them apart.
 - [What an overload on too few cores still does](starved-clusters.md) (open): holders no longer spread on too few cores, but a hot cart there never works off a cut's backlog. Fewer ticks did not help.
+- [What the fixed third of a core is made of](the-fixed-cost.md): turns, packets and syncs take 14% of a core, where 8% is their limit. The rest of the fixed 37% is ordinary work that runs cold.
 - [Where an unmodified shop's slow writes come from](the-shops-hottest-cart.md): edits no longer starve a cart's adds, and few take a third round. The hottest cart's line is still the limit.
+- [Twenty minutes without a data center, on many machines](the-twenty-minute-outage.md) (open): whether many machines keep serving through the customer's outage.
 - [A read waits less for turns, repeats and the processor](waits-of-a-read.md): shorter turns, sooner repeats and short time slices, at the price of idle CPU.
 - [What stands between the main job and its limit](what-stands-in-the-way.md): a healthy node holds 23,000 operations a second. A heal's first seconds, cache misses and hot carts keep an outage far below that.
 - [Where the time goes at full size](where-the-time-goes.md): 600 nodes answer 5.7 million requests a second, and the owners of hot carts are the tail. An outage with a hot cart through every node stopped them.

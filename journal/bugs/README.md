@@ -88,9 +88,11 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [Finishing a stopped merge took the price of a line that stayed](finished-merge-strips-a-price.md): all that was left of its claim was the details.
 - [One flipped bit made a refilled node lose a table, unnoticed](flipped-bit-hides-a-refilled-table.md): the inventory has a hash of RocksDB's manifest.
 - [A guest's 0 took the place of the shopper's 7](guests-zero-hides-a-copied-number.md): a copied value yielded to any later one.
+- [A half closed connection's removal ran when the node had no memory to find the close](half-close-beyond-the-memory.md) (fixed before it was released): a look with no memory or time let the removal run.
 - [A late listing had a backup delete its own chunks](late-listing-prunes-a-backup.md): each node records its backups' names, and prunes before it sends.
 - [A login with `expires_in` lost the guest's lines](login-loses-its-lines-at-a-deadline.md): the lines were saved before the deadline, and the renewal after it.
 - [One timeout from S3 cost a node its copy](one-error-costs-a-copy.md): every request to a bucket is repeated.
+- [A line that only one side merged as `plain` lost its details](plain-copy-loses-its-details.md): the copy had a dot of its own, and its details did not.
 - [Putting a cart back from a backup deleted it](putting-a-cart-back-deletes-it.md): a passed deadline is left out, and an import spares a renewed cart.
 - [A read of a long cart deleted a line's price](read-strips-a-price.md): tidying made dead the units that its reprieve waited for.
 - [A checkout that "wrote nothing" emptied the cart](refused-checkout-empties-the-cart.md): the error of its last step was given for the whole command.
@@ -267,6 +269,7 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [A connection showed the lines that it had sold](connection-forgets-its-checkout.md): a checkout's write was not among its connection's own.
 - [An add with a lifetime never expired after a cut](deadline-never-ends-after-a-dropped-renewal.md) (fixed for deadlines that are not degraded): nothing said how long the dropped deadline was to last.
 - [A `plain` login at the deadline showed the guest's line without its details](expiry-hides-a-guests-details.md): a read shows expired units as superseded, like those that a set has replaced.
+- [The feed missed a cart that one pipeline filled and emptied](feed-misses-a-pipelines-cart.md): an add and its removal made one write, which changed nothing.
 - [The feed was wrong about checkouts](feed-was-wrong-about-checkouts.md) (fixed, from level 14): each copy said whether its own step had a sale, and not what had emptied the cart last.
 - [A fresh context could not buy a lowered line](fresh-context-cannot-buy-a-lowered-line.md): units that a checkout hides passed for dots that were issued twice.
 - [`HGETALL` showed an edit without the request that it built on](hgetall-shows-an-edit-before-its-cause.md).
@@ -287,6 +290,7 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [A planned restart behind HAProxy doubled adds, and failed requests](restart-behind-haproxy.md).
 - [A `set` brought out the details of a guest who had lost](set-shows-a-losing-guests-details.md): they waited only while her units were live.
 - [A flag and a drop that cover a gap stop a cart from expiring](signs-cover-a-gap.md): no deadline can list them, so each later one is void.
+- [A stand-in shows half of a request beside an owner that took its removal for dead](stand-in-shows-half-a-request.md) (open): open. Attesting nothing beside a silent holder mends one of its two triggers.
 - [`status` counted owners, and not votes](status-counted-owners-and-not-votes.md): an owner that is up may have no vote, and a cover has two.
 - [A stopping node left pipelined transactions unanswered](stopping-node-leaves-transactions-unanswered.md).
 - [A strained node's requests went by silences that were many seconds old](strain-slows-the-probes-of-requests.md): a first read, and a write that lacks nodes, now probe the silent whatever the strain.
@@ -388,6 +392,7 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [A node that could not relabel its disk heard no peer](unlabelled-disk-deafens-its-node.md).
 - [A large cluster did not settle across a link that stayed full](upkeep-keeps-a-link-full.md) (fixed in part): hints were put off for ever, pings bred, and upkeep ignored the link.
 - [A line outlived the deadline that came with it](a-line-outlives-its-own-deadline.md): addenda went to the wrong deadlines, which could also lose a line.
+- [A connection that looked ahead blocked the door](a-looking-connection-blocked-the-door.md): a Redis connection that looked ahead kept its places in the line for the node's queue. Those behind it stalled and looked in turn, so an idle node served half of its reads, seconds late.
 - [Adds to many large carts took gigabytes](adds-to-many-large-carts.md).
 - [An empty slot hid a deleted cart that had moved in](an-empty-slot-hides-a-delete.md): a move never ended, and one copy forgot a delete.
 - [No backup crossed a slow link](backup-never-crosses-a-slow-link.md): a put's time follows its size.
@@ -400,7 +405,9 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [Pipelined renames were refused while one node was down](gates-refuse-renames.md).
 - [Holders piled up for a whole outage, and reads asked them all](holders-pile-up-in-an-outage.md): a holding now ends at W voters, and a restart or a late backer makes no read ask old holders.
 - [Joins in a row kept a restarted node's ports closed](joins-keep-a-node-closed.md): a new node of a running cluster now expects its list to grow for a bounded time.
+- [Idempotency keys stalled a busy cluster in a cut, and at its heal](keys-stall-a-cut.md) (fixed, but for a wait that grows with the outage): each read fetched and compared the same receipts.
 - [Writes to large carts waited out each other's refusals](large-writes-waited-out-refusals.md).
+- [After a long outage every hint was fetched, beside the rows](long-outage-fetches-every-hint.md): hints now wait for the walk of an owner that has them.
 - [Merges with `max` held a node for seconds](merges-with-max-stalled-a-node.md).
 - [A bucket with Object Lock took no backup](object-lock-takes-no-backup.md): each put has a checksum.
 - [One large cart stopped the feed](one-large-cart-stopped-the-feed.md).
@@ -411,6 +418,7 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [`/health/reads` passed while every read failed](read-check-counts-owners-without-a-vote.md).
 - [A starved node refused a write on word of a disk that was in its backlog](refused-on-a-state-in-a-backlog.md).
 - [A rolling restart gave Envoy's clients `-MOVED`](restarted-node-forgets-proxies.md).
+- [Reads took a second round trip long after a heal](second-rounds-after-a-heal.md): rows go ahead of reads while the voter lags, and a ballot remembers which were settled.
 - [A pipeline of `SETRANGE`s took gigabytes](short-commands-make-long-strings.md).
 - [SIGTERM waited for an upload](sigterm-waits-for-an-upload.md): a node that stops calls its backup off.
 - [A slow pong bore out a slow clock](slow-pong-bears-out-a-clock.md): an add just after a deadline expired with it.
