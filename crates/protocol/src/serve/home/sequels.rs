@@ -27,14 +27,17 @@ pub(super) struct Sequels {
     writes: VecDeque<Write>,
     forgotten: usize,
     runs: usize,
-    /// Only keys with an add that is still remembered.
+    /// Only keys with an add, or word of an earlier write, that is still remembered.
     latest: Map<Key, Latest>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Latest {
-    write: usize,
-    add: usize,
+    write: Option<usize>,
+    /// Word of a write that had its turn with another keeper. Such words have a chain of their own, since an add may come between one and its write.
+    earlier: Option<usize>,
+    /// The later of that and the last add.
+    needed: usize,
 }
 
 struct Write {
@@ -132,22 +135,28 @@ impl Sequels {
     }
 
     pub fn note_earlier(&mut self, turn: &mut Turn, key: &Key, dots: &Row) {
-        if self.latest.contains_key(key) {
-            let own = turn.store.row(key).unwrap_or_default();
-            self.push(Write::new(turn.now, None, key, &own, dots, false), false);
-        }
+        let own = turn.store.row(key).unwrap_or_default();
+        let mut word = Write::new(turn.now, None, key, &own, dots, false);
+        let latest = self.latest.entry(key.clone()).or_default();
+        latest.needed = self.forgotten + self.writes.len();
+        word.previous = latest.earlier.replace(latest.needed);
+        self.keep(word);
     }
 
     fn push(&mut self, mut write: Write, is_add: bool) {
-        let latest = self.latest.get(&write.key).copied();
         let number = self.forgotten + self.writes.len();
-        let Some(add) = is_add.then_some(number).or(latest.map(|it| it.add)) else {
-            return;
-        };
+        if is_add {
+            self.latest.entry(write.key.clone()).or_default().needed = number;
+        }
+        if let Some(latest) = self.latest.get_mut(&write.key) {
+            write.previous = latest.write.replace(number);
+            self.keep(write);
+        }
+    }
+
+    fn keep(&mut self, write: Write) {
         let now = write.came;
-        write.previous = latest.map(|it| it.write);
         self.runs += write.runs();
-        (self.latest).insert(write.key.clone(), Latest { write: number, add });
         self.writes.push_back(write);
         self.forget(now);
     }
@@ -157,7 +166,7 @@ impl Sequels {
         while let Some(write) =
             (self.writes).pop_front_if(|it| now - it.came >= ANSWER_WITHIN || self.runs > MAX_RUNS)
         {
-            if (self.latest.get(&write.key)).is_some_and(|it| it.add == self.forgotten) {
+            if (self.latest.get(&write.key)).is_some_and(|it| it.needed == self.forgotten) {
                 self.latest.remove(&write.key);
             }
             self.runs -= write.runs();
@@ -173,12 +182,15 @@ impl Sequels {
     /// then unknown who has ended what.
     pub fn sift(&self, key: &Key, add: Id, copy: &Row) -> Option<Sifted> {
         let numbered = |number: usize| self.writes.get(number.checked_sub(self.forgotten)?);
-        let last = numbered(self.latest.get(key)?.write);
+        let chain = |last: Option<usize>| {
+            std::iter::successors(last.and_then(numbered), |it| numbered(it.previous?))
+                .take(MOST_LATER_WRITES)
+        };
+        let latest = self.latest.get(key)?;
         let is_in_copy = |span: &&Span| copy.has_seen_any(**span);
         let [mut made, mut ended, mut made_elsewhere, mut elsewhere] = [const { Vec::new() }; 4];
         let mut found = Vec::new();
-        let add = std::iter::successors(last, |it| numbered(it.previous?))
-            .take(MOST_LATER_WRITES)
+        let add = (chain(latest.earlier).chain(chain(latest.write)))
             .inspect(|write| {
                 if write.id.is_some() {
                     made.extend(write.made.iter().filter(is_in_copy));

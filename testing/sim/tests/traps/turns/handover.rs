@@ -200,7 +200,7 @@ fn race_as_rings_change(seed: u64) -> Shop {
 
 #[test]
 fn commands_take_turns_while_all_the_owners_of_their_key_change() {
-    for seed in (0..300).chain([515, 1115]) {
+    for seed in (0..300).chain([515, 1115, 2856]) {
         let mut shop = race_as_rings_change(seed);
         assert!(shop.is_one_redis(), "seed {seed}: {:?}", shop.calls);
     }
