@@ -31,4 +31,4 @@ Writes that wait for a turn also wait for the device, for up to 0.4 s.
 
 ## Test
 
-`a_turn_lasts_until_the_home_has_merged_its_delta`, with the planted bug `a-turn-ends-while-its-delta-is-parked`.
+`a_turn_lasts_until_the_home_has_looked_for_its_deltas_twins`, with the planted bug `a-turn-ends-while-its-delta-is-parked`.

@@ -229,7 +229,7 @@ impl Errand {
     fn start_anew(&mut self, peers: &mut Peers) {
         self.end(peers, None, false);
         (self.taken, self.last_home, self.saves) = (None, None, 0);
-        self.unanswered = None;
+        (self.unanswered, self.referral) = (None, None);
     }
 
     /// Whether this was its last request, and no other home has been sent the delta.

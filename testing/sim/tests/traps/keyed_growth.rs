@@ -3,7 +3,7 @@
 use cartwheel_checker::Write;
 use cartwheel_sim::{Cluster, add, cart, millis, remove, seconds};
 
-use crate::known_issues::{A, B, C, cluster_of, in_the_end};
+use crate::known_issues::{B, C, cluster_of, in_the_end};
 
 const FAR_SIDE: [usize; 2] = [C, C + 3];
 
@@ -115,6 +115,32 @@ fn the_gap_of_a_keyed_write_that_has_failed_over_closes_with_its_line() {
 }
 
 #[test]
+fn so_does_that_of_one_which_was_refused_and_resent_elsewhere() {
+    let key = cart("k");
+    let (mut cluster, [home, other, _]) = crate::nine(&key);
+    let [_, entry] = crate::neighbours(&cluster, home);
+    cluster.save(home, &key, keyed("mug", 0));
+    cluster.hold(move |item| item.from == home && item.grants_dots());
+    let write = cluster.begin(entry, &key, keyed("mug", 1));
+    assert!(cluster.run_until(seconds(1), |it| !it.held().is_empty()));
+    cluster.isolate(&[entry]);
+    cluster.wait(write);
+    assert_eq!(cluster.says(write), "refused");
+    cluster.release();
+    cluster.heal();
+    cluster.save(other, &key, keyed("mug", 1));
+    cluster.save(home, &key, keyed("mug", 2));
+    cluster.run_for(seconds(5));
+    let seen = cluster.read(home, &key);
+    assert_eq!(cluster.says(seen), "3 mug");
+    cluster.save(home, &key, remove(seen, "mug"));
+    cluster.run_for(seconds(2));
+    cluster.save(home, &key, keyed("pen", 3));
+    cluster.finish();
+    assert_eq!(cluster.stored(home, &key).gaps(), 0);
+}
+
+#[test]
 fn gaps_that_no_owner_can_fill_are_seldom_asked_for() {
     let key = cart("k");
     let (mut cluster, [home, ..]) = crate::nine(&key);
@@ -149,7 +175,10 @@ fn a_cart_gains_few_twins_from_adds_that_all_go_through_two_data_centers() {
         cluster.run_for(millis(10));
     }
     cluster.run_for(seconds(1));
-    let aliases = cluster.stored(A, &key).aliases().count();
+    let aliases = cluster
+        .stored(cluster.owners(&key)[0], &key)
+        .aliases()
+        .count();
     assert!(aliases < 50, "{aliases} aliases");
     assert_eq!(cluster.shows(B, &key), "1000 mug");
 

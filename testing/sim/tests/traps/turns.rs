@@ -136,6 +136,8 @@ struct Shop {
     allows_nil: bool,
     /// Each lone add also renews its cart's deadline, with no read.
     renews: bool,
+    /// Each write that follows from a read has an idempotency key of its own.
+    has_keys: bool,
 }
 
 impl Call {
@@ -232,6 +234,7 @@ impl Shop {
             is_changing: false,
             allows_nil: false,
             renews: false,
+            has_keys: false,
         };
         shop.turn_to("k");
         shop
@@ -310,7 +313,9 @@ impl Shop {
                     (other, _) => panic!("{call:?} got {other:?}"),
                 };
                 match write {
-                    Some(write) => {
+                    Some(mut write) => {
+                        let name = || format!("{number}-{}", call.times_read).into();
+                        write.idempotency_key = self.has_keys.then(name);
                         _ = self.asked.insert(
                             self.cluster
                                 .begin_unrecorded(call.host, Request::Write(write.into())),
@@ -739,7 +744,28 @@ fn an_edit_that_loses_its_turn_as_it_asks_for_dots_is_counted() {
     assert_eq!(shop.cluster.counters().get("turns_lost"), 1);
 }
 
-/// The home must read the row from its device again before it can merge the first checkout.
+/// Since its restart, the home must look on its device for the twins of one edit in sixteen before it can merge that.
+#[test]
+fn a_turn_lasts_until_the_home_has_looked_for_its_deltas_twins() {
+    let mut shop = Shop::new();
+    let home = shop.entries[0];
+    shop.click(home);
+    shop.run_for(seconds(1));
+    shop.cluster.restart(home);
+    shop.run_for(seconds(10));
+    shop.has_keys = true;
+    shop.cluster.slow_reads(home, millis(5));
+    for round in 1..100 {
+        shop.send(1, &[Get(0), Set(0, 2 * round)]);
+        shop.send(2, &[Get(0), Set(0, 2 * round + 1)]);
+        shop.wait();
+    }
+    let found = shop.calls.iter().map(|it| &it.ended.as_ref().unwrap().1[0]);
+    assert_eq!(HashSet::<_>::from_iter(found).len(), shop.calls.len());
+    assert_eq!(shop.cluster.counters().get("turns_lost"), 0);
+}
+
+/// The home has no cache, and a slow device.
 #[test]
 fn a_turn_lasts_until_the_home_has_merged_its_delta() {
     let mut shop = Shop::of(Shape {

@@ -19,8 +19,8 @@ use crate::{Map, Time};
 const MOST: usize = 1 << 14;
 /// The pause between two looks at one grows with its age.
 const LEAST_PAUSE: Duration = millis(200);
-/// Its twin is looked for only for so long.
-const TWINS_PATIENCE: Duration = Duration::from_secs(60);
+/// Its twin is looked for only for so long, which is more than a client has to resend a write.
+const TWINS_PATIENCE: Duration = Duration::from_secs(150);
 
 #[derive(Default)]
 pub(super) struct Leftovers {

@@ -153,7 +153,10 @@ impl Offers {
         match outcome {
             Outcome::SavedWithOtherDots => {}
             Outcome::SavedWithOffer => _ = numberings.pop(),
-            Outcome::Unknown | Outcome::Withdrawn => numberings.clear(),
+            // Its client may have sent it again elsewhere.
+            Outcome::Unknown | Outcome::Withdrawn => {
+                (numberings.iter_mut()).for_each(|(it, _)| it.unkeyed.clear())
+            }
         }
         for (numbered, step) in numberings
             .into_iter()

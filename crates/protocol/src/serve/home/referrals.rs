@@ -30,7 +30,7 @@ const MOST_OFFERS: usize = 1 << 13;
 
 #[derive(Default)]
 pub(super) struct Referrals {
-    /// The carts with many aliases: how many each had last, and until when its adds are referred.
+    /// The carts that have had many aliases: how many each had last, and until when its adds are referred.
     carts: Map<Key, (usize, Time)>,
     /// Those carts' latest offers, and the ones before.
     offered: [Map<IdempotencyId, Receipt>; 2],
@@ -41,21 +41,9 @@ impl Referrals {
     /// The owner that is to number these writes, if that is another node. Otherwise the offers to their earlier attempts become `known`.
     pub fn consider(&mut self, turn: &Turn, number: &Number, known: &mut Known) -> Option<NodeId> {
         let (key, count) = (&number.key, known.row()?.aliases().count());
-        if count <= FEW_ALIASES {
-            if !self.carts.is_empty() {
-                self.carts.remove(key);
-            }
-            return None;
-        }
-        if self.carts.len() >= MOST_KEYS {
-            self.carts.clear();
-        }
-        let (last, until) = (self.carts.entry(key.clone())).or_insert((count, Time::default()));
-        if count > std::mem::replace(last, count) {
-            *until = turn.now + LONGEST_SPELL.min(SPELL_PER_ALIAS * count as u32);
-        }
+        let until = self.spell(turn.now, key, count)?;
         let adds = |it: &Wanted| it.needs.iter().any(|need| need.value_bytes == 0);
-        if turn.now < *until
+        if turn.now < until
             && number.options.may_be_referred
             && (number.writes.iter()).any(|it| it.request.is_some() && adds(it))
             && let Some(other) = first_prompt_owner(turn, key).filter(|it| *it != turn.me)
@@ -68,6 +56,30 @@ impl Referrals {
             self.offered.iter().find_map(|it| it.get(&id)).cloned()
         });
         None
+    }
+
+    /// When the referrals of a cart with so many aliases end. `None` if it has few, and they are over.
+    fn spell(&mut self, now: Time, key: &Key, count: usize) -> Option<Time> {
+        let spell_for = |count: usize| now + LONGEST_SPELL.min(SPELL_PER_ALIAS * count as u32);
+        let Some((last, until)) = self.carts.get_mut(key) else {
+            if count <= FEW_ALIASES {
+                return None;
+            } else if self.carts.len() >= MOST_KEYS {
+                self.carts.clear();
+            }
+            // Its twins may be old.
+            let until = spell_for(FEW_ALIASES);
+            self.carts.insert(key.clone(), (count, until));
+            return Some(until);
+        };
+        if count > std::mem::replace(last, count).max(FEW_ALIASES) {
+            *until = spell_for(count);
+        }
+        let until = Some(*until).filter(|it| count > FEW_ALIASES || now < *it);
+        if until.is_none() {
+            self.carts.remove(key);
+        }
+        until
     }
 
     /// The offer's witness has acknowledged it.

@@ -186,3 +186,27 @@ fn a_busy_cart_does_not_grow_with_the_long_stalls_of_its_home() {
         "the row grows with every stall: {runs:?} runs"
     );
 }
+
+/// A lost past of its entry may have taken the offer, and saved the write.
+#[test]
+#[should_panic = "the row has a gap for good"]
+fn a_write_that_is_refused_before_its_offer_comes_leaves_no_gap() {
+    let key = cart("k");
+    let (mut cluster, [home, ..]) = crate::nine(&key);
+    let [_, entry] = crate::neighbours(&cluster, home);
+    cluster.save(home, &key, add("mug", 1));
+    cluster.hold(move |item| item.from == home && item.grants_dots());
+    let write = cluster.begin(entry, &key, add("mug", 1));
+    assert!(cluster.run_until(seconds(1), |it| !it.held().is_empty()));
+    cluster.isolate(&[entry]);
+    cluster.wait(write);
+    assert_eq!(cluster.says(write), "refused");
+    cluster.release();
+    cluster.heal();
+    cluster.save(home, &key, add("mug", 1));
+    let seen = cluster.read(home, &key);
+    cluster.save(home, &key, remove(seen, "mug"));
+    cluster.finish();
+    let gaps = cluster.stored(home, &key).gaps();
+    assert_eq!(gaps, 0, "the row has a gap for good");
+}
