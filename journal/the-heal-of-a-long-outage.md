@@ -19,7 +19,8 @@ Read p99 after a minute's cut was 45 to 63 ms. After eleven minutes it was 150, 
 ## Method
 
 Six one-core nodes with regional links, built without LTO or a profile, which is about a third slower than a release. A temporary patch timed each step and logged slow ballots, second rounds and long turns.
-For a *long backlog*, a burst wrote to all 300,000 carts during the cut, each from its own side and a quarter from the other too, and the log's bound was divided by 32 or 64 until the heal. A run then takes a minute.
+For a *long backlog*, a burst wrote to all 300,000 carts during the cut, each from its own side and a quarter from the other too, and the log's bound was divided by 32 or 64. A run then takes a minute.
+In the earlier build it stayed so after the heal, and was the shorter of the two, which may have cost that build a few further walks.
 Other work shared the machine, and its pauses alone gave windows of 60 to 110 ms. **So trust the shares of a node's time, and the latencies only as a whole.**
 
 A returning node at 8,500 operations a second, in percent of its core:
@@ -60,10 +61,12 @@ The worst data center's read p99 in each 2 s after the heal, in ms, with the lon
 | Before | 41 35 44 44 36 78 52 62 37 36 |
 | Now | 38 34 32 34 33 59 40 67 37 39 |
 
-| Single runs of the later build | |
+| Single runs of later builds | |
 |---|---|
 | A real cut of 44 s, at 10,000 | 42 37 52 44 36 36 36 33 34 34 |
 | A real cut of 274 s, at 8,000, with the load on the nodes' own cores and without the last change. The logs were cut, and no hint was fetched | 45 43 38 44 42 40 56 45 42 42 43 45 52 50 42 41 54 60 41 38 |
+| The main job on nine idle cores, before the last change and with 30% for every node: the four windows of 10 s after a cut, and after a kill | 44 37 33 33, and **51** 39 39 30 |
+| The cut at 17,500 | **65 79 74 71** |
 | Killed and restarted, with the long backlog, at 9,500. The nodes voted within 30 s | 41 43 40 45 46 40 40 39 39 39 47 41 42 45 49 40 35 31 30 30 |
 
 No answer was wrong or refused. A random search of 750 seeds, with logs of 256 bytes and two nodes of three told that they were busy, had six late writes and no other failure.
@@ -80,7 +83,7 @@ Holdings and hints last as long. The large partitions of 600 nodes pay little of
 
 ## Wrong guesses
 
-- That the fixes since 0.4.0 had made the cut dearer. Attestations, seals and fences are each under 0.2% of a node in its profile. Only the earlier end of holdings mattered, as above.
+- That fences had made the heal dearer. They take under 0.2% of a returning node, and only their earlier end of holdings mattered. We did not time attestations or seals, or run 0.4.0 through a cut beside this build.
 - That a healed link was taken for full, or lacked credit. None was full, and ballots waited for credit only on saturated nodes.
 - That many stand-ins would overflow a puller's eight orders. An owner has two in each data center, and no story of 48 nodes showed it.
 

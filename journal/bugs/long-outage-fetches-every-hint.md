@@ -11,7 +11,7 @@ Profiling the heal of a long cut on real processes found it.
 
 ## How it showed
 
-From 20 to 30 s after the heal a returning node fetched 5,200 rows a second, of which 330 changed anything. No hint had been released, where a shorter cut's go within 15 s.
+From 20 to 30 s after the heal a returning node fetched 5,200 rows a second, of which 330 changed anything. Hardly any hint had been released, where a shorter cut's go within 15 s.
 
 ## Cause
 

@@ -150,6 +150,30 @@ fn a_degraded_context_of_a_cart_has_the_receipts_that_two_owners_showed() {
     cluster.finish();
 }
 
+/// Copies that differ are merged by other code than those that agree.
+#[test]
+fn a_degraded_context_of_differing_copies_has_the_receipts_that_both_showed() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.isolate(&[C]);
+    cluster.save(A, &key, add_once("mug"));
+    cluster.save(C, &key, on_one_node(add_once("mug")));
+    cluster.run_for(seconds(3));
+    let cuts = cluster.isolate(&[B]);
+    cluster.save(A, &cart("other"), on_one_node(add("cap", 1)));
+    cluster.run_for(seconds(3));
+    cluster.save(A, &key, on_one_node(add("pen", 1)));
+    cluster.hold(|it| it.means(cartwheel_protocol::Meaning::AnswersPull));
+    cuts.into_iter().for_each(|it| cluster.mend(it));
+    cluster.run_for(seconds(5));
+    assert!(!cluster.stored(B, &key).has_line(b"pen"));
+    let seen = cluster.read_with(B, &key, of_owners(3));
+    assert_eq!(cluster.says(seen), "1 mug, 1 pen (degraded)");
+    cluster.save(C, &key, on_one_node(remove(seen, "mug")));
+    assert_eq!(cluster.shows(C, &key), "nothing (degraded)");
+    cluster.release();
+    cluster.finish();
+}
+
 /// A stand-in misses every other add, so it asks the owner for its row. Then the stand-ins alone reach the owner that has the retry.
 #[test]
 fn a_stand_in_hands_over_no_attempt_of_a_hot_cart_without_its_receipt() {
