@@ -55,7 +55,7 @@ Each figure is **one run on a shared machine, whose speed moved by a fifth**. Th
 | Levelling in the warm-up | 44 | 116 | 57 | 55 | |
 | The last, twice | 60 | 137, 209 | 69, 66 | 62, 56 | |
 
-So bales showed no gain there, and that run's first window was among the slowest: its healthy seconds cost a sixth more CPU too. They show on one cart, with six nodes and 300,000 keyed adds in each data center:
+So bales showed no gain there, and the same build gave 393 in another run. They show on one cart, with six nodes and 300,000 keyed adds in each data center:
 
 | Build | The slowest read, s | The nodes' CPU meanwhile, s |
 |---|--:|--:|
@@ -92,7 +92,7 @@ A read whose own copy is on W disks, with W over one, puts none of that copy's r
 ## Wrong guesses
 
 - **That pushes still scanned the disk for want of memory.** They took 5 to 9% of a node after a heal. We doubled the memory, and then remembered lapsed knowledge, and neither helped. A push that met a cold block gave up before it noted the attempt, and nobody loaded the block. So each read of a hot cart tried again.
-- **That a peer with nothing new should be given this node's receipts.** A restarted node looks so. Both other owners sent it everything, it took those for clients' writes, and opened its ports three seconds early. The survey now passes over an owner with no vote.
+- **That a peer with nothing new should be given this node's receipts.** A restarted node looks so. Both other owners sent it everything, and it opened its ports three seconds early, probably because it took those for clients' writes. The survey now passes over an owner with no vote.
 - That a lookup which gets past the filter is too rare to matter. One in 170 did, and searched 300 bales, which was a quarter of that heal.
 
 ## What is left
