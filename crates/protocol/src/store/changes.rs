@@ -37,6 +37,7 @@ const MOST_BYTES: u64 = 4 << 30;
 const TRIMS: u64 = 4;
 /// A few seconds of a busy node's changes.
 const RECENT_DIGESTS: usize = 28_000;
+const MOST_FOUND: usize = 1024;
 /// So much of the end of a life is listed in a [`Fork`], which is some 1,500 changes.
 const FORK_BYTES: u64 = 32 << 10;
 
@@ -85,6 +86,8 @@ pub(super) struct ChangeLog {
     /// The last commit that is synced, and the last that has been made.
     head: Option<Commit>,
     last: Option<Commit>,
+    /// The names of commits that cursors have had, by their places. A cursor that stands still comes with every pull.
+    found: Map<u64, u64>,
     filling: Vec<(RowId, Digest)>,
     in_flight: Vec<(RowId, Digest)>,
     in_flight_from: u64,
@@ -279,8 +282,19 @@ impl Store {
     pub fn has_commit(&mut self, commit: Commit) -> Result<bool, StoreUnavailable> {
         match self.head() {
             Some(head) if (self.changes.start..head.place).contains(&commit.place) => {
+                if self.changes.found.get(&commit.place) == Some(&commit.name) {
+                    return Ok(true);
+                }
                 let value = self.staging.get(&layout::commit(commit.place))?;
-                Ok(value.is_some_and(|value| value.starts_with(&commit.name.to_le_bytes())))
+                let is_there = value.is_some_and(|it| it.starts_with(&commit.name.to_le_bytes()));
+                if is_there {
+                    let found = &mut self.changes.found;
+                    if found.len() == MOST_FOUND {
+                        found.clear();
+                    }
+                    found.insert(commit.place, commit.name);
+                }
+                Ok(is_there)
             }
             head => Ok(head == Some(commit)),
         }

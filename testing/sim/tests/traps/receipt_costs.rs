@@ -7,9 +7,11 @@ use cartwheel_checker::{Read, Request, Write};
 use cartwheel_sim::{Cluster, Host, add, cart, millis, seconds};
 
 use crate::known_issues::{add_alone, cluster_of};
+use crate::sharing::on_one_node;
 use crate::{neighbours, nine};
 
 const A: Host = 0;
+const B: Host = 1;
 const C: Host = 2;
 
 /// The bytes that requests make nodes send each other during `work`.
@@ -170,17 +172,15 @@ fn an_owner_without_a_vote_reads_keyed_adds_in_one_round_and_counts_a_retry_once
 /// The large side has its attempt on two disks, so its readers push nothing ahead.
 #[test]
 fn a_read_of_a_settled_copy_counts_once_the_retry_that_its_voter_has() {
-    let key = cart("k");
-    let (mut cluster, [a, b, _]) = nine(&key);
-    cluster.isolate(&[&neighbours(&cluster, b)[..], &[b]].concat());
-    for side in [a, b] {
-        cluster.save(side, &key, keyed(1, "mug"));
-    }
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.isolate(&[B]);
+    cluster.save(A, &key, keyed(1, "mug"));
+    cluster.save(B, &key, on_one_node(keyed(1, "mug")));
     cluster.run_for(seconds(8));
-    cluster.hold(move |item| item.is_background() && [item.from, item.to].contains(&b));
+    cluster.hold(|item| item.perhaps().carries_write() || item.answers_pull());
     cluster.mend_all();
     cluster.run_for(seconds(3));
-    assert_eq!(cluster.shows(a, &key), "1 mug");
+    assert_eq!(cluster.shows(A, &key), "1 mug");
     cluster.release();
     cluster.finish();
 }

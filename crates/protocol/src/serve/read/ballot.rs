@@ -232,7 +232,10 @@ impl Subject {
         let (row, own) = (&*found.decoded, self.own.as_ref());
         if !terms.has_safe_copies {
             let own = own.filter(|it| pages.iter().all(|page| page.row == it.page.row))?;
-            let everywhere = turn.partitions.everywhere.through(self.partition);
+            let everywhere = match terms.takes_w_for_safe {
+                true => turn.partitions.everywhere.on_w_through(self.partition),
+                false => turn.partitions.everywhere.through(self.partition),
+            };
             let records =
                 (turn.store).receipts_for_context(&self.key, (row, own.digest), everywhere);
             return records.ok();
@@ -462,6 +465,10 @@ impl Ballot {
                 && matches!(&self.answers[..], [it] if poll.readiness(it.node) == Readiness::Quorum)
                 && poll.readiness(turn.me) == Readiness::Quorum
                 && turn.is_being_pulled(&poll.owners, poll.has_holders()),
+            takes_w_for_safe: !is_degraded
+                && super::sharing::are_two_most(turn)
+                && turn.settings.w > 1
+                && (poll.owners.iter()).all(|it| *it == turn.me || turn.view.dc_of(*it) != turn.dc),
             has_safe_copies: !is_degraded
                 && super::sharing::are_two_most(turn)
                 && poll.voters().nth(1).is_some()
@@ -616,4 +623,6 @@ pub(crate) struct Terms {
     voters: SmallVec<[NodeId; 2]>,
     /// Receipts that all copies have are on most owners, and not known to be on one side of a cut.
     has_safe_copies: bool,
+    /// The same goes for those that W owners are known to have, though this node has answered alone.
+    takes_w_for_safe: bool,
 }
