@@ -20,9 +20,12 @@ There are two. Each checkout's record repeated every dead run of its cart, and r
 Only the first is fixed. A record leaves out the dead runs if there are over 32, unless one of its lines was put back and needs them for its id (`errands/take.rs`).
 The row went from 309 to 166 KB. The rate still falls, from 123 a second to 13, in one run on a crowded machine.
 
+[Referrals and bunches](../troubled-hot-carts.md) were then tried for the second. In a copy of that load, on a crowded machine, the rate over 90 s fell from 91 a second to 13, where it had fallen from 74 to 6.
+**With nothing resent it still fell from 133 to 34**, and the rows grew as much, to 102 and 57 KB. So aliases are not the main cause. By reasoning it is what checkouts and moves leave in the row, but those rows were not taken apart.
+
 ## Tests
 
-`a_checkouts_record_does_not_repeat_all_that_its_cart_has_removed`. `a_cart_that_is_checked_out_does_not_grow_with_resent_adds` is expected to fail: 500 resent adds leave 9,281 bytes, against 3,912.
+`a_checkouts_record_does_not_repeat_all_that_its_cart_has_removed`. `a_cart_that_is_checked_out_does_not_grow_with_resent_adds` is expected to fail: 500 resent adds leave 7,928 bytes, against 3,912. Before referrals they left 9,281.
 
 ## Cost
 
