@@ -100,6 +100,9 @@ Seven had a late write, which is the usual share, and four of those have it with
 
 ## What is left
 
+**`troubled-cart` misses its targets.** It ran to its end once: 12 nodes, 600 writes a second and an outage of 100 s, on cores so crowded that the typical read took 0.9 s. No answer was wrong, and six writes to other keys went unanswered for 5 s.
+The context went from 3,102 characters to 12,100, and a request's bytes to 1.39 times the first, and 3.35 times after the heal. It has yet to run at length, or on an idle machine.
+
 **Twins that are made on both sides of a cut.** Nothing can refer those. On lines that stay they enter the row at the heal, at about 5 bytes each: 2,270 after that minute, which took a request from 4,619 bytes to 11,972. The cart still carried its load.
 At 5,000 writes a second for twenty minutes there would be some 150,000, and every read would carry 750 KB.
 
