@@ -206,6 +206,16 @@ fn commands_take_turns_while_all_the_owners_of_their_key_change() {
     }
 }
 
+/// An open bug: see `journal/bugs/an-add-came-between-an-edit-and-word-of-it.md`.
+#[test]
+#[should_panic = "no order of the commands gives these answers"]
+fn an_add_is_told_its_own_sum_although_a_new_keeper_gives_up_its_sift() {
+    assert!(
+        race_as_rings_change(2072).is_one_redis(),
+        "no order of the commands gives these answers"
+    );
+}
+
 /// In one of them, a new keeper sends an add to the other owners before the `DEL` that it followed.
 #[test]
 fn on_slow_machines_every_wrong_answer_is_counted_as_a_lost_turn() {
