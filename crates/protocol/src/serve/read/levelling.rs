@@ -39,8 +39,6 @@ pub(crate) struct Leg {
     to: NodeId,
     /// Those that are in no page yet.
     rest: Dots,
-    /// Its receiver is getting them from elsewhere, so it is only watched until that stops.
-    is_watched: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -92,7 +90,6 @@ impl Leg {
                         from,
                         to,
                         rest,
-                        is_watched: false,
                     });
                 }
             }
@@ -121,7 +118,6 @@ impl Leg {
             from,
             to: turn.me,
             rest: Dots::default(),
-            is_watched: false,
         })
     }
 
@@ -234,13 +230,7 @@ impl Levelling {
         };
         let mut taken: u64 = self.transits.iter().map(|it| OVERHEAD + it.receipts).sum();
         while taken < window {
-            if let Some(&leg) = self.open.last().filter(|it| self.legs[**it].is_watched) {
-                if !self.transits.iter().any(|it| it.leg == leg) {
-                    let request = self.legs[leg].giving(Receipts::default());
-                    self.send(leg, (Stage::Giving, 0), request);
-                }
-                break;
-            } else if let Some(&leg) = self.open.last() {
+            if let Some(&leg) = self.open.last() {
                 let page = self.legs[leg].next_page(turn);
                 let receipts = page.count();
                 if receipts == 0 {
@@ -301,13 +291,7 @@ impl Levelling {
                 let request = leg.giving(receipts);
                 self.send(transit.leg, (Stage::Giving, transit.receipts), request);
             }
-            (Stage::Giving, Reply::Shared(shared)) => {
-                let is_helped = leg.to != turn.me && leg.rest.meets(&shared.receipts);
-                leg.rest = leg.rest.without(&shared.receipts);
-                let was_a_page = transit.receipts > 0;
-                leg.is_watched =
-                    (is_helped || leg.is_watched && was_a_page) && !leg.rest.is_empty();
-            }
+            (Stage::Giving, Reply::Shared(shared)) => leg.rest = leg.rest.without(&shared.receipts),
             _ => self.has_failed = true,
         }
     }
