@@ -76,12 +76,27 @@ The first step also did this:
 After a kill and a restart, the restarted nodes' reads kept a p99 of 80 to 90 ms for 14 s, as they had [before they read without a vote](reads-without-a-vote.md), which left out rows with receipts.
 Such a node now says where its lanes end although it shows no copy, gets the values that differ with its answers, and compares those. That gave 93, 77 and then 35 ms.
 
-## Two things that a context now leaves out
+## At full size
+
+These are nine one-core nodes at 11,667 operations a second each, with profile-guided builds, one run each. The figures are read p99 in ms, in windows of 10 s. **The target of 50 ms is missed.**
+
+| Build | Fault | Healthy | The outage, after its first window | From the heal on |
+|---|---|--:|--:|--:|
+| With the warm-up | Cut | 33, 37 | 44 to 47 | 6,193, 3,523, 47, 45 |
+| The same | Killed | 35, 36 | 89, 88, 153, 823, 2,081 | 14,000 to 18,000 |
+| With pushes mended, under a profiler | Cut | 39, 36 | 46 to 50 | 1,663, 200, 799, 146 |
+
+No request of the last run was wrong, refused or unanswered. Its nodes levelled 1.2 million receipts in 4 s, and six of the nine were then saturated for over 15 s.
+
+With a data center dead, the two busiest nodes are at 99% throughout. The profile of one is flat: filing receipts takes 8%, flushes and compaction 10%, and the kernel's fresh pages 6%.
+Two small causes were mended after that, and not timed. A cover that answered alone filled its contexts with receipts (2%, and lookups when they came back), and each pull looked its standing cursors up in the tables (2%).
+
+## What a context now leaves out
 
 A degraded context had the latest receipts of a row that any owner might lack a part of. It now has only those filed since the last batch that every owner had.
 That knowledge lapses with any change of the members, and nothing renews it in a cut. So a node also remembers the last batch of each partition that it ever knew to be everywhere. To lose such a receipt takes every owner's disk.
 
-A read whose own copy is on W disks, with W over one, puts none of that copy's receipts in its context.
+A read that is not degraded leaves out the receipts that W owners are known to have, if W is over one and the owners are at most three.
 
 ## What it costs
 
@@ -94,9 +109,11 @@ A read whose own copy is on W disks, with W over one, puts none of that copy's r
 - **That pushes still scanned the disk for want of memory.** They took 5 to 9% of a node after a heal. We doubled the memory, and then remembered lapsed knowledge, and neither helped. A push that met a cold block gave up before it noted the attempt, and nobody loaded the block. So each read of a hot cart tried again.
 - **That a peer with nothing new should be given this node's receipts.** A restarted node looks so. Both other owners sent it everything, and it opened its ports three seconds early, probably because it took those for clients' writes. The survey now passes over an owner with no vote.
 - That a lookup which gets past the filter is too rare to matter. One in 170 did, and searched 300 bales, which was a quarter of that heal.
+- That a long heal's bytes had doubled, from 44 an add to 86, because owners gave what their receiver was fetching. A giver that only watched while its receiver made progress left them at 96, and was taken out. The cause is not known.
 
 ## What is left
 
+- **A node has too little time to spare for keys with a data center dead, or in a heal.** Each keyed write still takes an entry by id on every owner.
 - **A heal's work still grows with the outage**, at about 2.5 µs of CPU for each receipt that a node lacks. The warm-up has time for some 120,000 a node, which is most of the busy carts' after 40 s, and not after 60. After twenty minutes at the target's rate the hottest carts' readers wait for seconds.
 - A cluster of over 25 nodes has no warm-up, so there the first readers always wait.
 - Rows with few receipts drop out of memory within a few minutes of an outage. Each then costs a scan when it is pushed or pulled. Receipts take 120 bytes in memory, and would take 30 packed.

@@ -5,7 +5,7 @@ summary: "each read fetched and compared the same receipts."
 
 # Idempotency keys stalled a busy cluster in a cut, and at its heal
 
-*2027-01-10. Status: fixed, but for [a wait that grows with the outage](../receipts-at-a-heal.md#what-is-left). Found by the benchmark, and traced by independent testing by a model.*
+*2027-01-10. Status: fixed, but for [a wait that grows with the outage, and an overload with a data center dead](../receipts-at-a-heal.md#what-is-left). Found by the benchmark, and traced by independent testing by a model.*
 
 ## How it showed
 
