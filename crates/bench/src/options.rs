@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use clap::{Args, ValueEnum};
 
+use crate::pool::Spares;
 use crate::tls::Tls;
 
 #[derive(Args, Clone, Debug)]
@@ -116,9 +117,12 @@ pub struct Load {
     pub by_owner: bool,
 
     /// The most connections from a thread to a node, for reads and again for writes, or for both in a shop
-    /// [default: 1 pipelined, otherwise the thread's share of 3,072 in all].
+    /// [default: 1 pipelined, otherwise the thread's share of 3,072 in all, and any of 1,024 more that no other has taken].
     #[arg(long, value_parser = at_least(1usize))]
     pub connections: Option<usize>,
+
+    #[arg(skip)]
+    pub(crate) spares: Spares,
 
     /// Milliseconds of silence after which a node is given up, and its requests fail over.
     #[arg(long, default_value_t = 2_000)]

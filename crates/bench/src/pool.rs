@@ -8,15 +8,16 @@
 //! A node whose connection breaks, or that stays silent too long, is down: its requests are handed back to
 //! be sent elsewhere, and it gets no more until it answers a greeting.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll, Token};
 use slab::Slab;
 
 use crate::connection::{Broken, Connection, Flight};
+use crate::lane::lock;
 use crate::options::{Driver, Load, Workload};
 use crate::request::Answer;
 use crate::ring::Ring;
@@ -31,15 +32,33 @@ const PATROL_INTERVAL: Duration = Duration::from_millis(50);
 /// From all threads together, when each has one request at a time. As a cut begins, nothing is answered for nearly two seconds. With
 /// a connection for every request of that time, a node would turn the last away, and be taken for dead.
 const CONNECTIONS_TO_A_NODE: f64 = 3072.0;
+/// So many more go to whichever threads need them. One sends all of the hottest cart's requests, and most of those to one node.
+const SPARE_CONNECTIONS_TO_A_NODE: usize = 1024;
+/// They are given back when so long unused.
+const SPARES_KEPT: Duration = Duration::from_secs(1);
 const FEWEST_CONNECTIONS: usize = 8;
 const READS: usize = 0;
 const WRITES: usize = 1;
+
+/// Counts the spare connections that the threads of one load have to each node. Each is a clone of its node's entry.
+#[derive(Clone, Debug, Default)]
+pub struct Spares(Arc<Mutex<BTreeMap<usize, Arc<()>>>>);
+
+impl Spares {
+    fn take(&self, node: usize, most: usize) -> Option<Arc<()>> {
+        let mut nodes = lock(&self.0);
+        let entry = nodes.entry(node).or_default();
+        (Arc::strong_count(entry) <= most).then(|| entry.clone())
+    }
+}
 
 /// The connections to one node for either reads or writes.
 #[derive(Default)]
 struct Bundle {
     all: Vec<usize>,
     idle: Vec<usize>,
+    /// One for each connection beyond the thread's own.
+    spares: Vec<Arc<()>>,
     /// The connection that takes this turn's batch.
     batch: Option<usize>,
     /// Which busy connection takes the next batch when none is idle.
@@ -60,6 +79,7 @@ struct Member {
     connection: Connection,
     node: usize,
     bundle: usize,
+    last_used: Instant,
 }
 
 pub struct Pool {
@@ -72,6 +92,8 @@ pub struct Pool {
     wire: Box<dyn Wire>,
     tls: Option<Tls>,
     bundle_limit: usize,
+    spares: Spares,
+    most_spares: usize,
     timeout: Duration,
     peers: Vec<Peer>,
     members: Slab<Member>,
@@ -110,6 +132,11 @@ impl Pool {
                     ((all * share) as usize).max(FEWEST_CONNECTIONS)
                 }
             }),
+            spares: load.spares.clone(),
+            most_spares: match (load.connections, load.driver) {
+                (Some(_), _) | (_, Driver::Pipelined) => 0,
+                _ => SPARE_CONNECTIONS_TO_A_NODE / load.shard.count as usize,
+            },
             timeout: Duration::from_millis(load.timeout_ms),
             peers: Vec::new(),
             members: Slab::new(),
@@ -163,11 +190,7 @@ impl Pool {
 
     fn begin_batch(&mut self, node: usize, kind: usize) -> Option<usize> {
         let bundle = &mut self.peers[node].bundles[kind];
-        let has_room = bundle.all.len() < self.bundle_limit;
-        let mut key = bundle
-            .idle
-            .pop()
-            .or_else(|| has_room.then(|| self.open(node, kind))?);
+        let mut key = bundle.idle.pop().or_else(|| self.open(node, kind));
         if self.driver == Driver::Pipelined {
             let bundle = &mut self.peers[node].bundles[kind];
             bundle.rotation += usize::from(key.is_none());
@@ -178,7 +201,13 @@ impl Pool {
         key
     }
 
+    /// `None` if the thread may have no more.
     fn open(&mut self, node: usize, bundle: usize) -> Option<usize> {
+        let spare = match self.peers[node].bundles[bundle].all.len() < self.bundle_limit {
+            true => None,
+            false if self.most_spares == 0 => return None,
+            false => Some(self.spares.take(node, self.most_spares)?),
+        };
         let addresses = &self.ring.nodes[node];
         let address = if self.driver == Driver::Http {
             addresses.http
@@ -203,10 +232,12 @@ impl Pool {
         )
         .ok()?;
         self.peers[node].bundles[bundle].all.push(key);
+        self.peers[node].bundles[bundle].spares.extend(spare);
         Some(self.members.insert(Member {
             connection,
             node,
             bundle,
+            last_used: self.now,
         }))
     }
 
@@ -260,7 +291,9 @@ impl Pool {
             connection,
             node,
             bundle,
+            last_used,
         } = &mut self.members[key];
+        *last_used = self.now;
         let (peer, dc) = (&mut self.peers[*node], self.ring.nodes[*node].dc);
         let (was_busy, mut arrival) = (
             !connection.flights.is_empty() || !connection.is_greeted(),
@@ -290,6 +323,7 @@ impl Pool {
             connection,
             node,
             bundle,
+            ..
         } = &self.members[key];
         if let Broken::Garbled(bytes) = broken {
             self.garbled.push(format!(
@@ -304,7 +338,17 @@ impl Pool {
         let bundle = &mut self.peers[*node].bundles[*bundle];
         bundle.all.retain(|&other| other != key);
         bundle.idle.retain(|&other| other != key);
+        bundle.spares.pop();
         self.members.remove(key);
+    }
+
+    fn give_back_spares(&mut self, node: usize, kind: usize) {
+        while let bundle = &self.peers[node].bundles[kind]
+            && let Some(&key) = bundle.idle.first().filter(|_| !bundle.spares.is_empty())
+            && self.now - self.members[key].last_used >= SPARES_KEPT
+        {
+            self.close(key, Broken::Closed);
+        }
     }
 
     fn give_up(&mut self, node: usize) {
@@ -323,6 +367,8 @@ impl Pool {
     fn patrol(&mut self) {
         self.next_patrol = self.now + PATROL_INTERVAL;
         for node in 0..self.peers.len() {
+            self.give_back_spares(node, READS);
+            self.give_back_spares(node, WRITES);
             let peer = &self.peers[node];
             let silence = self.now.saturating_duration_since(peer.silent_since);
             if peer.up && peer.in_flight > 0 && silence > self.timeout {
@@ -347,5 +393,52 @@ impl Pool {
             }
         }
         self.stranded.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+    use crate::ring::Node;
+    use crate::workload::{Ranks, Shoppers};
+
+    #[test]
+    fn a_thread_with_much_for_one_node_borrows_connections_while_there_are_any() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let ring = Arc::new(Ring {
+            nodes: vec![Node {
+                name: "east-1".into(),
+                dc: 0,
+                http: address,
+                redis: address,
+                advertised: Default::default(),
+            }],
+            dcs: Vec::new(),
+        });
+        // This shard has 64 spares, and each thread 8 connections of its own.
+        let flags = "--seed 1 --driver http --carts 100 --reads-per-write 1e9 --shard 0/16";
+        let load = Load::from_flags(flags).unwrap();
+        let mut shoppers = Shoppers::new(&load, &Ranks::in_turn(0, 1, 100), true);
+        let mut send = |count| {
+            let mut pool = Pool::new(&load, ring.clone(), 0.0).unwrap();
+            for _ in 0..count {
+                let flight = Flight {
+                    operation: shoppers.next(),
+                    due: 0,
+                    failed_over: false,
+                    case: None,
+                };
+                pool.send(0, flight);
+            }
+            pool
+        };
+        let waiting = |pool: &Pool| pool.peers[0].bundles[READS].waiting.len();
+        let (first, second) = (send(40), send(56));
+        assert_eq!([&first, &second].map(waiting), [0, 16]);
+        drop(first);
+        assert_eq!(waiting(&send(40)), 0);
     }
 }
