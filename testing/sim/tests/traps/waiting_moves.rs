@@ -1,5 +1,6 @@
 //! A join or a leave waits for absent owners, and the previous owner votes meanwhile.
 
+use cartwheel_protocol::Kind;
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Meaning, Shape, add, cart, seconds};
 
@@ -120,13 +121,11 @@ fn with_waiting_mirrors() -> (Cluster, [Host; 2]) {
 #[test]
 fn moves_that_have_waited_out_an_outage_take_one_voter_at_a_time() {
     let (mut cluster, joiners) = with_waiting_mirrors();
+    cluster.hold(move |it| it.is(Kind::Compare) && joiners.contains(&it.from));
     cluster.mend_all();
-    let is_moving_in =
-        |it: &Cluster, host| it.node(host).unwrap().voting_partitions().count() < owned(it, host);
-    assert!(cluster.run_until(seconds(60), |it| {
-        assert!(!joiners.iter().all(|host| is_moving_in(it, *host)));
-        (joiners.iter()).all(|host| owned(it, *host) > 0 && !is_moving_in(it, *host))
-    }));
+    cluster.run_for(seconds(60));
+    assert_eq!(joiners.map(|it| owned(&cluster, it) > 0), [true, false]);
+    cluster.release();
     cluster.finish();
 }
 
