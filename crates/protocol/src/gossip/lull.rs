@@ -3,26 +3,27 @@
 //! All such moves would otherwise begin at the heal, and take a voter from partitions that have holders and a voter far behind.
 //! Those in different data centers often concern the same partitions, which would be left with no voter at all.
 //!
-//! Nothing but speed rests on this. So a move goes by its owners' word, however old, and in the end without it.
+//! Nothing but speed rests on this. So a move goes by the word of the owners and their stand-ins, however old, and in the end without it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cartwheel_ring::{NodeId, Partition};
+use cartwheel_ring::{NodeId, OwnerSet, Partition};
 
 use crate::Time;
 use crate::partition_set::PartitionSet;
-use crate::serve::{Item, Turn};
+use crate::readiness::Ownership;
+use crate::serve::{Item, STAND_INS, Turn};
 use crate::steps::Steps;
 use crate::store::Digest;
 
 /// It is a lull if no more than one in so many of the partitions is [restless](Turn::restless). In a large cluster some always are.
 const RESTLESS_ONE_IN: usize = 8;
-/// Between two rounds of questions, and the same if an owner has not answered.
-const ASK_INTERVAL: Duration = Duration::from_secs(1);
+/// Between two rounds of questions, and the same if a node has not answered.
+const ASK_INTERVAL: Duration = Duration::from_secs(2);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// While others wait too, a lull must last this much longer for each data center before the member's own. Their moves end it.
-const HEAD_START: Duration = Duration::from_secs(4);
+const HEAD_START: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_hours(1);
 
 /// Its times are on the real clock.
@@ -32,7 +33,7 @@ pub(super) struct Lull {
     found_since: Option<Time>,
     /// When the last round began, and under which member list.
     round: Option<(Time, Digest)>,
-    /// The owners that it asked, until they have all answered.
+    /// Those that it asked, until they have all answered.
     asked: Vec<NodeId>,
 }
 
@@ -76,19 +77,27 @@ impl Lull {
     }
 
     fn ask(&mut self, turn: &mut Turn, moving: &PartitionSet) {
-        let mut by_owner = BTreeMap::<NodeId, PartitionSet>::new();
+        let (view, ring) = (turn.view, turn.view.ring());
+        let mut by_set = BTreeMap::<OwnerSet, PartitionSet>::new();
         for partition in moving.iter() {
-            for &owner in turn.view.ring().owners(partition).iter() {
-                by_owner.entry(owner).or_default().insert(partition);
+            (by_set.entry(ring.owner_set(partition)).or_default()).insert(partition);
+        }
+        let mut by_node = BTreeMap::<NodeId, PartitionSet>::new();
+        for (set, partitions) in by_set {
+            let owners = ring.owners_of(set);
+            let stand_ins = (owners.iter())
+                .flat_map(|it| ring.neighbours(view.dc_of(*it), *it, owners).take(STAND_INS));
+            for node in stand_ins.chain(owners.iter().copied()) {
+                *by_node.entry(node).or_default() |= &partitions;
             }
         }
-        let members = turn.view.digest();
         turn.peers.restless.clear();
-        self.round = Some((turn.real_now, members));
-        self.asked = by_owner.keys().copied().collect();
-        for (owner, partitions) in by_owner {
-            if !turn.peers.is_absent(owner) {
-                (turn.peers).send(owner, Item::WhichAreRestless(members, partitions.steps()));
+        self.round = Some((turn.real_now, view.digest()));
+        self.asked = by_node.keys().copied().collect();
+        for (node, partitions) in by_node {
+            if !turn.peers.is_absent(node) {
+                let question = Item::WhichAreRestless(view.digest(), partitions.steps());
+                turn.peers.send(node, question);
             }
         }
     }
@@ -101,19 +110,23 @@ fn wait_for_others(turn: &Turn) -> Duration {
 }
 
 impl Turn<'_> {
-    /// Those of the partitions that this node is catching up on, or that have holders, or an owner that is back and lacks its rows.
+    /// Those of the partitions that have holders, that this node is catching up on, or of which an owner in reach lacks its rows or hints.
     /// It cannot speak for any under another list of `members`.
-    pub fn restless(&self, members: Digest, asked: &Steps) -> PartitionSet {
+    pub fn restless(&self, asker: NodeId, members: Digest, asked: &Steps) -> PartitionSet {
         let (peers, ring) = (&*self.peers, self.view.ring());
-        let lags = |it: &NodeId| peers.pushed.lagging.contains(it) && !peers.is_absent(*it);
+        let is_here = |it: &NodeId| !peers.is_absent(*it);
+        // Two moves of one seat cost one voter. And an exchange must go together, or its rows move twice.
+        let has_other_seat =
+            self.view.dc_of(asker) != self.dc || self.settings.layout.replicas_per_dc > 1;
         let is_restless = |it: &Partition| {
+            let owners = ring.owners_of(ring.owner_set(*it));
+            let has_hints = self.partitions.strays().contains(it)
+                && self.partitions.of(*it).ownership != Ownership::Releasing;
             members != self.view.digest()
-                || self.partitions.catching_up().contains(it)
-                || peers
-                    .holders
-                    .of_any(&[*it])
-                    .any(|it| !peers.is_absent(it.node))
-                || ring.owners_of(ring.owner_set(*it)).iter().any(lags)
+                || has_other_seat && self.partitions.catching_up().contains(it)
+                || peers.holders.of(*it).iter().any(|it| is_here(&it.node))
+                || has_hints && owners.iter().all(is_here)
+                || (owners.iter()).any(|it| is_here(it) && peers.pushed.lagging.contains(it))
         };
         let asked = asked.partitions().take_while(|it| self.partitions.has(*it));
         asked.filter(is_restless).collect()

@@ -58,6 +58,7 @@ pub(crate) use self::relay::{MOST_RELAYS, Order, Proxy, Relayed};
 use self::replica::Replica;
 pub(crate) use self::replica::Seat;
 use self::reverts::Reverts;
+pub(crate) use self::route::STAND_INS;
 pub(crate) use self::shipping::{Places, Remark, SharedDelta, Shipment, Terms, Word};
 pub(crate) use self::turn::Turn;
 pub(crate) use self::wake::{Due, Wake};
@@ -168,7 +169,7 @@ impl Serve {
                 self.saving.call_off(turn, (from, tag));
             }
             Item::WhichAreRestless(members, asked) => {
-                let restless = turn.restless(members, &asked);
+                let restless = turn.restless(from, members, &asked);
                 turn.peers.send(from, Item::Restless(restless.steps()))
             }
             Item::Restless(steps) => {

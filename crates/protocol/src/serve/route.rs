@@ -13,7 +13,7 @@ use crate::timing::serve::{
 use crate::timing::write::ANSWER_WITHIN;
 
 /// The neighbours of an owner that stand in for absent ones.
-pub(super) const STAND_INS: usize = 2;
+pub(crate) const STAND_INS: usize = 2;
 /// An alarm goes to no more nodes than this that have yet to show that they answer.
 const MOST_ALARMED_IN_DOUBT: usize = 12;
 

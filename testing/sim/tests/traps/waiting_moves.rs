@@ -158,6 +158,26 @@ fn a_joiner_goes_on_waiting_when_it_hears_of_a_joiner_beyond_the_cut() {
     cluster.finish();
 }
 
+/// Each change of the ring would begin their handover again.
+#[test]
+fn they_wait_for_the_hints_too() {
+    let (mut cluster, keys) = stocked([3; 3]);
+    let third = Vec::from_iter(cluster.hosts().filter(|it| cluster.dc(*it) == 2));
+    let joiner = cluster.join_with_care(0);
+    cluster.isolate(&third);
+    cluster.run_for(seconds(20));
+    for key in &keys {
+        cluster.save(A, key, add("pen", 1));
+    }
+    cluster.hold(move |it| it.means(Meaning::Releases) && it.to == joiner);
+    cluster.mend_all();
+    cluster.run_for(seconds(60));
+    assert!(cluster.node(joiner).unwrap().status().hints > 0);
+    assert_eq!(owned(&cluster, joiner), 0);
+    cluster.release();
+    cluster.finish();
+}
+
 /// It cannot tell at first that it is no joiner.
 #[test]
 fn a_member_on_an_empty_disk_keeps_its_partitions_in_an_outage() {
