@@ -19,7 +19,7 @@ With 30 nodes on one machine, read p99 reached 43 s after the heal, and a minute
 ## Cause
 
 1. Every waiting move began at the heal, while its partitions had holders and an owner far behind.
-2. The three joiners were the 19th of each data center, and so mirrors. Their partitions had no voter at all. Every write was short, no holding could end, and each read searched a dozen nodes for caretakers. That saturated them.
+2. The three joiners were the first of each data center, so they had the same number and were mirrors. Their partitions had no voter at all. Every write was short, no holding could end, and each read searched a dozen nodes for caretakers. That saturated them.
 3. A saturated node of a large cluster slows its clock to 1/128, and catching up went by that clock. A beat took 13 s, and the pacer's floor was 4 KB/s. The ring changed each minute and began the count again. So they stayed saturated.
 
 ## Fix

@@ -85,8 +85,10 @@ impl Lull {
         let mut by_node = BTreeMap::<NodeId, PartitionSet>::new();
         for (set, partitions) in by_set {
             let owners = ring.owners_of(set);
-            let stand_ins = (owners.iter())
-                .flat_map(|it| ring.neighbours(view.dc_of(*it), *it, owners).take(STAND_INS));
+            let stand_ins = (owners.iter()).flat_map(|it| {
+                ring.neighbours(view.dc_of(*it), *it, owners)
+                    .take(STAND_INS)
+            });
             for node in stand_ins.chain(owners.iter().copied()) {
                 *by_node.entry(node).or_default() |= &partitions;
             }

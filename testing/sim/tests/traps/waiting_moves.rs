@@ -161,13 +161,17 @@ fn a_joiner_goes_on_waiting_when_it_hears_of_a_joiner_beyond_the_cut() {
 /// Each change of the ring would begin their handover again.
 #[test]
 fn they_wait_for_the_hints_too() {
-    let (mut cluster, keys) = stocked([3; 3]);
-    let third = Vec::from_iter(cluster.hosts().filter(|it| cluster.dc(*it) == 2));
+    let shape = Shape {
+        nodes_per_dc: 1,
+        partitions: 16,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
     let joiner = cluster.join_with_care(0);
-    cluster.isolate(&third);
+    cluster.isolate(&[2]);
     cluster.run_for(seconds(20));
-    for key in &keys {
-        cluster.save(A, key, add("pen", 1));
+    for number in 0..100 {
+        cluster.save(A, &cart(&number.to_string()), add("pen", 1));
     }
     cluster.hold(move |it| it.means(Meaning::Releases) && it.to == joiner);
     cluster.mend_all();
