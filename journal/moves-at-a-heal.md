@@ -46,7 +46,7 @@ Three old nodes and the first three joiners shared one core. Each row is one run
 | Build | Read p99 in each 5 s after the heal, s | Most holders asked a second | Most short writes a second, after the first 5 s |
 |---|---|--:|--:|
 | Before | 2.4, 22, 39, 43, 40, 36, 31, 26, 21, 16, 12, 6.8 | 6,448 | 689 |
-| The work clock, and a lull that two thirds of the moves slipped past | 4.1, 16, 14, 9.9, 5.2, 0.5, 0.3, 0.5, 0.2, 0.3, 0.5, 0.2 | 3,853 | 400 |
+| The work clock, and a lull that a third of the moves slipped past | 4.1, 16, 14, 9.9, 5.2, 0.5, 0.3, 0.5, 0.2, 0.3, 0.5, 0.2 | 3,853 | 400 |
 | None slips past, and caretakers are remembered | 3.7, 0.9, 0.5, 1.2, 4.7, 2.8, 0.5, 0.6, 0.2, 0.1, 0.2, 0.4 | 1,107 | 54 |
 
 In the third, moves began before the hints were handed over. Each change of the ring began that handover again, and made stand-ins hold their stowed writes again. So hints now count too.
@@ -67,4 +67,4 @@ Moves that sat out an outage end later: after the hints, and then after each ear
 - Mirrors that join together with no outage, or just after one, still leave their partitions with no voter. Each key then has a ballot to itself and two round trips.
 - A member that restarts after the heal has seen no absence, and moves at once.
 - A node whose reads are slow still fills its door and its pool with them, and so delays its clients' other requests.
-- Polls still look through all their holders at each reply. With few holders that did not show in a profile.
+- Polls still look through all their holders at each reply. That did not show in the profile of the 30 nodes.
