@@ -175,6 +175,9 @@ fn they_wait_for_the_hints_too() {
     }
     cluster.hold(move |it| it.means(Meaning::Releases) && it.to == joiner);
     cluster.mend_all();
+    cluster.run_for(seconds(5));
+    // Under a new member list, nobody remembers which owner has been away.
+    cluster.join(1);
     cluster.run_for(seconds(60));
     assert!(cluster.node(joiner).unwrap().status().hints > 0);
     assert_eq!(owned(&cluster, joiner), 0);
