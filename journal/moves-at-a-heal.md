@@ -29,7 +29,7 @@ The times that repair gives to expiry and to settling stay on the slow clock, wh
 ## The lull
 
 Every 2 s the waiting member asks the owners of what it would move, and their stand-ins, which of those partitions are *restless*. One is if it has a holder, hints, an owner that lags, or an owner in another data center that is catching up.
-The move goes when no more than an eighth are. While others wait too, each data center waits 5 s longer than the one before, so mirrors find each other's moves and go in turn. This needs level 14. No promise rests on the answers.
+One that is short of owners never is, since it waits for that very move. The move goes when no more than an eighth are. While others wait too, each data center waits 5 s longer than the one before, so mirrors find each other's moves and go in turn. This needs level 14. No promise rests on the answers.
 
 | Option | Verdict |
 |---|---|
@@ -49,7 +49,7 @@ Three old nodes and the first three joiners shared one core. Each row is one run
 | The work clock, and a lull that a third of the moves slipped past | 4.1, 16, 14, 9.9, 5.2, 0.5, 0.3, 0.5, 0.2, 0.3, 0.5, 0.2 | 3,853 | 400 |
 | None slips past, and caretakers are remembered | 3.7, 0.9, 0.5, 1.2, 4.7, 2.8, 0.5, 0.6, 0.2, 0.1, 0.2, 0.4 | 1,107 | 54 |
 
-In the third, moves began before the hints were handed over. Each change of the ring began that handover again, and made stand-ins hold their stowed writes again. So hints now count too.
+In the third, moves began before the hints were handed over. Each change of the ring began that handover again, and made stand-ins hold their stowed writes again. So hints now count too, which has run only in the simulator.
 The clock was not measured alone on real nodes. In the simulator a saturated joiner votes within 10 s with it, and does not without. Remembered caretakers take a read of three new owners from 14 questions to at most 5.
 
 ## Wrong guesses

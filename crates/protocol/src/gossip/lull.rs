@@ -131,6 +131,9 @@ impl Turn<'_> {
                 || (owners.iter()).any(|it| is_here(it) && peers.pushed.lagging.contains(it))
         };
         let asked = asked.partitions().take_while(|it| self.partitions.has(*it));
-        asked.filter(is_restless).collect()
+        // One that is short of owners has hints and holders until it gets more.
+        let has_all_owners =
+            |it: &Partition| ring.owners_of(ring.owner_set(*it)).len() >= self.view.replicas();
+        asked.filter(has_all_owners).filter(is_restless).collect()
     }
 }
