@@ -40,6 +40,7 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [Seals and attestations](seals-and-attestations.md): two kinds of derived dead dots bound a hot cart's context through restarts, and its row through a cut.
 - [An edit that a revert has stranded is set aside, and saved again on proof](stranded-edits.md): a peer's cursor proves a revert, even across restarts.
 - [Every removal leaves a trace, so a deadline holds through a split](traces-of-removals.md): how a deadline outlives the lines that it saw, in a split.
+- [A hot cart with idempotency keys, through cuts, stalls and retries](troubled-hot-carts.md): four ways in which idempotency keys grew a hot cart are closed; twins across a cut, and abandoned offers, still grow one.
 - [A read vouches for a renewal, which then waits in no line](vouched-renewals.md) (current, from level 13): in a split or a rejoin, `EXPIRE` waits in no line.
 
 ## Reads and writes
@@ -91,6 +92,7 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [Absent disks are records in the member list](absent-volumes.md).
 - [A previous owner counts toward reads until its successor relieves it](caretakers.md).
 - [Backups in a bucket](backups-in-buckets.md) (current, but a copy is now read back, and sent from its cut): chunks named by their hashes, so that each backup sends only what is new.
+- [Catching up has a clock of its own, and waiting moves wait for a lull](moves-at-a-heal.md): saturation no longer slows catching up, and moves that sat out an outage go after the hints, one data center at a time.
 - [A backup is read back](reading-backups-back.md): a copy counts only once all of it has been read from the bucket, after the last deletion.
 
 ## The network

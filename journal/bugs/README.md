@@ -260,6 +260,7 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [Two leaves at once can leave fewer than W members](two-leaves-go-below-w.md) (open).
 - [The systemd unit hid the device that tells of snapshots](unit-hides-vmclock.md).
 - [A write at the deadline left its key with none](write-at-the-deadline.md): it rested on the old key, and began a new one.
+- [An add came between an edit and the word of its first round](an-add-came-between-an-edit-and-word-of-it.md) (fixed, but a rarer case is left): a new keeper forgot that an edit had had its turn elsewhere, if an add came between that word and the edit. The add was told a later sum.
 - [Attestations showed half of a request after a three-way cut](attestations-showed-half-a-request.md) (fixed before it was released).
 - [A cache in front showed a cart that had been sold](cache-shows-a-sold-cart.md).
 - [A checkout dropped the deadline of a later add](checkout-drops-a-later-adds-deadline.md): its last write ended whatever deadline its last read showed.
@@ -405,10 +406,11 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [Pipelined renames were refused while one node was down](gates-refuse-renames.md).
 - [Holders piled up for a whole outage, and reads asked them all](holders-pile-up-in-an-outage.md): a holding now ends at W voters, and a restart or a late backer makes no read ask old holders.
 - [Joins in a row kept a restarted node's ports closed](joins-keep-a-node-closed.md): a new node of a running cluster now expects its list to grow for a bounded time.
-- [Idempotency keys stalled a busy cluster in a cut, and at its heal](keys-stall-a-cut.md) (fixed, but for a wait that grows with the outage): each read fetched and compared the same receipts.
+- [Idempotency keys stalled a busy cluster in a cut, and at its heal](keys-stall-a-cut.md) (fixed, but for a wait that grows with the outage, and an overload with a data center dead): each read fetched and compared the same receipts.
 - [Writes to large carts waited out each other's refusals](large-writes-waited-out-refusals.md).
 - [After a long outage every hint was fetched, beside the rows](long-outage-fetches-every-hint.md): hints now wait for the walk of an owner that has them.
 - [Merges with `max` held a node for seconds](merges-with-max-stalled-a-node.md).
+- [Moves that had waited for an outage collapsed its heal](moves-collapse-a-heal.md): a saturated node now catches up at the usual pace, and moves that sat out an outage wait for a lull.
 - [A bucket with Object Lock took no backup](object-lock-takes-no-backup.md): each put has a checksum.
 - [One large cart stopped the feed](one-large-cart-stopped-the-feed.md).
 - [Overload alone refused pipelined edits](overload-refuses-edits.md).
@@ -445,7 +447,10 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [Concurrent and keyed writes passed the limit on a cart without bound](writes-pass-the-limit.md): issuers count what is on its way, and doubt has a ceiling.
 - [The changes that leavers passed on had no limit in bytes](leavers-changes-had-no-limit.md).
 - [Edits whose contexts crossed a cut grew a cart with their square](edits-across-a-cut-grew-a-hot-cart.md).
+- [Adds that were sent through two data centers grew a hot cart](hedged-adds-grew-a-hot-cart.md) (fixed, except across a cut).
 - [A hot cart of ever-new items comes close to its limit, and its test can fail](hot-cart-test-has-no-margin.md) (the test is replaced): on a starved machine its context is 3.0 to 4.3 KB, against a limit of 4,096 bytes.
+- [Stalls left gaps in a hot cart with idempotency keys](keyed-offers-left-gaps.md) (fixed for lines that are removed or set).
+- [Idempotency keys grew a hot cart for as long as a cut lasted](keys-grew-a-hot-cart-in-a-cut.md).
 - [Resent adds beside checkouts and moves bog down a cart of two lines](resent-adds-and-checkouts-bog-down-a-cart.md) (open, and in part fixed).
 - [Restarts grew a hot cart's context](restarts-grew-a-hot-carts-context.md).
 - [A wide, busy cart's context was too long to send back](wide-cart-context-too-long.md).

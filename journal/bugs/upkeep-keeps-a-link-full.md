@@ -47,7 +47,9 @@ If only a few of many silent peers come back, and they say nothing, finding them
 
 ## What is left
 
-Seed 1000000000006, with 120 nodes and several thin links, did not settle after these fixes. It does since other changes, perhaps by luck. In its first 30 s its nodes give 30 MB to their streams, and what a stream has taken cannot be taken back.
+Seed 1000000000006, with 120 nodes and several thin links, did not settle after these fixes. It did after other changes, perhaps by luck, and since [the changes to long heals](../moves-at-a-heal.md) it again does not. Its moves do wait for a lull, and we have not shown whether that is the cause or has only redrawn the run: a try without the lull had not ended after 11 minutes. The node that is named at the end has two hints left, and 46 peers that answer no datagram.
+
+The figures that follow are from its first failure. In its first 30 s its nodes give 30 MB to their streams, and what a stream has taken cannot be taken back.
 Its silent pairs now fall from 7,800 to 130 within 290 s, where the simulator gives up, with 89 partitions still catching up. What fills its links by then is mostly the comparisons of catching up, about ten a second from each node,
 and the member lists that each makes two nodes reconcile. Strain does not slow those yet. `a_large_cluster_has_given_right_answers_across_a_link_that_was_full` checks that seed's history, with its links mended at the end.
 
