@@ -235,6 +235,7 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [Tests that ask for less at level 13](looser-tests-at-level-13.md) (open).
 - [The promises, checked at level 13](promise-check-at-level-13.md): It found a loss by twin deadlines, which is fixed, and two checkouts that both win as a cut begins, which is fixed too.
 - [Tests that were replaced at level 14](replaced-tests-at-level-14.md) (open).
+- [The tests that changed with the work on speed](replaced-tests-with-the-speed-work.md) (open).
 - [The journal's words](words.md).
 
 ## Speed and scale
@@ -262,7 +263,7 @@ Oldest first within each topic. An entry is current unless it says otherwise.
 - [What an overload on too few cores still does](starved-clusters.md) (open): holders no longer spread on too few cores, but a hot cart there never works off a cut's backlog. Fewer ticks did not help.
 - [What the fixed third of a core is made of](the-fixed-cost.md): turns, packets and syncs take 14% of a core, where 8% is their limit. The rest of the fixed 37% is ordinary work that runs cold.
 - [Where an unmodified shop's slow writes come from](the-shops-hottest-cart.md): edits no longer starve a cart's adds, and few take a third round. The hottest cart's line is still the limit.
-- [Twenty minutes without a data center, on many machines](the-twenty-minute-outage.md) (open): whether many machines keep serving through the customer's outage.
+- [Twenty minutes without a data center, on many machines](the-twenty-minute-outage.md) (open): 54 nodes carry 95% of their load through the outage, and 68% through its heal. Machines that lose half their time hold up the rest, so 600 were not run.
 - [A read waits less for turns, repeats and the processor](waits-of-a-read.md): shorter turns, sooner repeats and short time slices, at the price of idle CPU.
 - [What stands between the main job and its limit](what-stands-in-the-way.md): a healthy node holds 23,000 operations a second. A heal's first seconds, cache misses and hot carts keep an outage far below that.
-- [Where the time goes at full size](where-the-time-goes.md): 600 nodes answer 5.7 million requests a second, and the owners of hot carts are the tail. An outage with a hot cart through every node stopped them.
+- [Where the time goes at full size](where-the-time-goes.md) (current for 600 nodes): 600 nodes answer 5.7 million requests a second, and the owners of hot carts are the tail. An outage with a hot cart through every node stopped them.

@@ -29,7 +29,7 @@ The times that repair gives to expiry and to settling stay on the slow clock, wh
 ## The lull
 
 Every 2 s the waiting member asks the owners of what it would move, and their stand-ins, which of those partitions are *restless*. One is if it has a holder, hints, an owner that lags, or an owner in another data center that is catching up.
-One that is short of owners never is, since it waits for that very move. The move goes when no more than an eighth are. While others wait too, each data center waits 5 s longer than the one before, so mirrors find each other's moves and go in turn. This needs level 14. No promise rests on the answers.
+One that is short of owners, or has a full one, never is, since it may wait for that very move. The move goes when no more than an eighth are. While others wait too, each data center waits 5 s longer than the one before, so mirrors find each other's moves and go in turn. This needs level 14. No promise rests on the answers.
 
 | Option | Verdict |
 |---|---|

@@ -8,7 +8,7 @@ summary: "a look for a close that has no memory goes on into a nameless file, si
 *2027-01-10. Status: current. It amends [doubt delays](doubt-delays.md).*
 
 **Decision.** After a stall, a look lasts until it finds the close, the end of the backlog, or more than a client's kernel can hold. What has no memory goes to one nameless file in the data directory, which a thread of its own works on.
-If that takes no more, the removals that wait are refused, as in release 0.4.0.
+If that takes no more, or the flow has trickled for 10 s, the removals that wait are refused, as in release 0.4.0.
 
 ## The problem
 
@@ -48,9 +48,9 @@ A hundred connections sent `HSET`s to one of three nodes for 30 s, and never wai
 
 - Nothing while there is memory. The file is never synced, and is closed when its last chunk has been read.
 - In an overload, up to 2 GiB of the page cache, and of the disk if that lasts. Requests are then in the data directory unencrypted, as carts are, and an `AUTH` may be among them.
-- Each stall of a client that never stops sending adds 4.5 MiB. The flood above would fill the file in about three minutes, which was not run.
+- Each stall of a client that never stops sending adds 4.5 MiB. The flood above would fill the file in about three minutes. On starved cores another took it to 1.8 GB in 45 s.
 - A connection that uses the file holds up to 48 KiB more.
-- A look has no time limit, so a removal waits for as long as its own client's backlog trickles in. That was at most 10 s.
+- A removal waits for up to 10 s while its own client's backlog trickles in, and is then refused. [With no limit it could wait for good](bugs/steady-sender-gets-no-reply.md).
 - With the file full, under 2 GiB free, or a disk that takes nothing for 5 s, open connections' removals are refused until a reply has had 0.2 s to draw a reset. So they are on a stopping node that has no time left to look.
 
 ## What is left

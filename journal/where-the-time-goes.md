@@ -5,7 +5,7 @@ summary: "600 nodes answer 5.7 million requests a second, and the owners of hot 
 
 # Where the time goes at full size
 
-*2027-01-10. Status: current.*
+*2027-01-10. Status: current for 600 nodes. [A later table](the-twenty-minute-outage.md#the-table-of-the-third-run) has 54 through the whole outage.*
 
 **Finding.** The typical node is not the limit. The tail is made by the few nodes that own a hot cart, and by machines that lose half their time to the host. A node that is both falls behind, its cart's replies grow, and it stays behind.
 **The target's own run failed**: [three minutes into the outage the large side stopped](#the-long-run-failed). Without the hot cart that goes through every node, [a four-minute outage was carried](#the-second-table), at a third of the target's rate.

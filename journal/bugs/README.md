@@ -410,7 +410,8 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [Writes to large carts waited out each other's refusals](large-writes-waited-out-refusals.md).
 - [After a long outage every hint was fetched, beside the rows](long-outage-fetches-every-hint.md): hints now wait for the walk of an owner that has them.
 - [Merges with `max` held a node for seconds](merges-with-max-stalled-a-node.md).
-- [Moves that had waited for an outage collapsed its heal](moves-collapse-a-heal.md): a saturated node now catches up at the usual pace, and moves that sat out an outage wait for a lull.
+- [Moves that had waited for an outage collapsed its heal](moves-collapse-a-heal.md) (fixed in part): a saturated node now catches up at the usual pace, and moves that sat out an outage wait for a lull.
+- [Moves waited an hour for a full disk](moves-wait-for-a-full-disk.md): a partition with a full owner never came to rest, so a move that had seen an outage waited for an hour.
 - [A bucket with Object Lock took no backup](object-lock-takes-no-backup.md): each put has a checksum.
 - [One large cart stopped the feed](one-large-cart-stopped-the-feed.md).
 - [Overload alone refused pipelined edits](overload-refuses-edits.md).
@@ -424,6 +425,7 @@ Oldest first within each topic. An entry is fixed unless it says otherwise.
 - [A pipeline of `SETRANGE`s took gigabytes](short-commands-make-long-strings.md).
 - [SIGTERM waited for an upload](sigterm-waits-for-an-upload.md): a node that stops calls its backup off.
 - [A slow pong bore out a slow clock](slow-pong-bears-out-a-clock.md): an add just after a deadline expired with it.
+- [A client that kept sending slowly got no reply](steady-sender-gets-no-reply.md) (fixed in part): a look for a close had lost its time limit. It now ends after 10 s, and refuses the removal.
 - [The Kubernetes stop hook waited 30 s, and not an hour](stop-hook-gives-up.md).
 - [A transaction on two keys could not show a large cart](transaction-cannot-show-a-large-cart.md).
 - [Leases and the panel kept a starved node's queue full](upkeep-swamps-a-starved-node.md) (eased): no lease, time or backing is asked at the usual pace of a peer whose answers take seconds.

@@ -5,7 +5,7 @@ summary: "a saturated node now catches up at the usual pace, and moves that sat 
 
 # Moves that had waited for an outage collapsed its heal
 
-*2027-01-10. Status: fixed.*
+*2027-01-10. Status: fixed in part.*
 
 A run of 54 nodes on nine machines found it. It had a cut of 20 minutes, a join or a leave each minute, and three machines that were short of processors.
 
@@ -24,7 +24,7 @@ With 30 nodes on one machine, read p99 reached 43 s after the heal, and a minute
 
 ## Fix
 
-[A work clock, a lull, and remembered caretakers](../moves-at-a-heal.md), which also has the costs.
+[A work clock, a lull, and remembered caretakers](../moves-at-a-heal.md), which also has the costs. With them [54 nodes answered 68% of their load after the heal](../the-twenty-minute-outage.md), where they had answered 40%.
 
 ## Tests
 

@@ -68,3 +68,30 @@ We tried no rate under 1,500, and no kill at 11,667.
 | The same | Kill | **7,668** | **3,719** | about 380 | 232 225 4850 7668 5800 261 475 311 344 565 428 373 |
 
 On the second machine, a further cut had this series, and was stopped before its counts were read: 68 77 1630 76 112 84 108 76 233 166 270 107. Reads there were over 50 ms before any fault.
+
+## With the work on heals, keys and hot carts
+
+*2027-01-10.* Release 0.4.0 and `4aecb9ff` ran alternately at 11,667 a node, each with its own generator. No run had a wrong, refused or unanswered request.
+
+| Run | Commit | Cut: worst read / write p99 | Killed: the same | Wait, s | CPU of nodes and load, s |
+|--:|---|--:|--:|--:|--:|
+| 1 | 0.4.0 | 41 / 60 | **5,734 / 4,489** | 281 | 2,042 |
+| 1 | `4aecb9ff` | 43 / 62 | 48 / 73 | 58 | 2,129 |
+| 2 | 0.4.0 | **57 / 140** | **57** / 78 | 60 | 2,002 |
+| 2 | `4aecb9ff` | **57** / 79 | **344 / 214** | 20 | 2,234 |
+| 3 | 0.4.0 | **81 / 106** | **63** / 86 | 1.3 | 2,146 |
+| 3 | `4aecb9ff` | 41 / 61 | 50 / 75 | 1.3 | 2,128 |
+
+[The new build's series](outage-p99.txt) are drawn in the README. Its heals took reads to 37, 46 and 40 ms, against 41, 38 and 81. The 344 ms came in a run whose reads were slow from the kill on, and was not traced.
+**No run passed the whole check.** The new build's first run missed none of the figures above, so by elimination the cut-off side's first writes took over 2 s, [as has been seen before](../the-first-seconds-of-a-cut.md#what-is-known-of-that-miss). We did not print that figure. Its third may have missed by that, or by a fraction of a millisecond.
+
+An earlier build, `980fae6c` with a profile of its own, ran each of these once. It lacks later work on keys, on the door, and on the generator's HTTP connections.
+
+| Workload | Fault | Worst read / write p99 | Read p99 in each 10 s |
+|---|---|--:|---|
+| Plain | Cut | 44 / 65 | 29 29 1712 38 38 38 38 40 44 37 33 33 |
+| Plain | Killed | **51** / 75 | 29 29 40 40 40 40 40 40 51 39 39 30 |
+| 17,500 a node | Cut | **79 / 252** | 33 33 3277 40 41 43 40 42 65 79 74 71 |
+| HTTP | Cut | **2,359 / 305** | 53 43 2089 565 651 696 791 750 758 2359 1835 594 |
+| Idempotency keys | Cut | **6,193 / 4,751** | 33 37 1720 44 45 47 46 46 6193 3523 47 45 |
+| Idempotency keys | Killed | **17,957 / 10,682**, and fell behind | 35 36 72 89 88 153 823 2081 13959 17170 17957 12976 |

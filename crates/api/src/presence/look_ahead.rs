@@ -5,7 +5,7 @@
 //! has unread commands does nothing more until it has read ahead, and has a [`Finding`]. Unless that is the close,
 //! writes that would take something away then wait for the client to [acknowledge a byte](suspicion).
 //!
-//! Reading ahead alone finds a half close. So a look lasts for as long as a flow that may be a backlog, and goes on into a file if there is no memory. After half a second it holds up only those writes.
+//! Reading ahead alone finds a half close. So a look at a flow that may be a backlog lasts for many seconds, and goes on into a file if there is no memory. After half a second it holds up only those writes.
 //!
 //! A connection that wakes to a socket which is already full cannot tell for how long it was. It looks in the same way, but
 //! briefly: nearly always, that is just a long pipeline. So does one that has stalled for a moment. If the flow pauses in the middle
@@ -48,6 +48,8 @@ const ROUND: Duration = Duration::from_millis(100);
 const BRIEF_ROUND: Duration = Duration::from_millis(5);
 /// What still flows after so many is held up by the network and not by this node, or comes from a client that is there.
 const MOST_ROUNDS: u32 = 5;
+/// In so many, a link of 4 Mbit/s brings all that a client's kernel can hold. An open client's slow flow might never end.
+const ROUNDS_BEFORE_GIVING_UP: u32 = 100;
 /// A file that has taken nothing for so long is on a disk that hangs.
 const PATIENCE_WITH_THE_FILE: Duration = Duration::from_secs(5);
 /// A flow that pauses between commands so many times in a row has no backlog.
@@ -104,7 +106,7 @@ enum Finding {
     Floods,
     /// A brief look, or a stranger's, has no memory or time for more. Another follows if it is needed.
     Nothing,
-    /// The file takes no more either, or the node is stopping. The writes that wait are refused.
+    /// The file takes no more either, the flow is too slow to wait for, or the node is stopping. The writes that wait are refused.
     GaveUp,
 }
 
@@ -180,7 +182,9 @@ impl Look {
         match () {
             () if self.clean_lulls == CLEAN_LULLS && (is_slight || is_long) => Some(Finding::Chats),
             () if is_silent => Some(Finding::Silent),
-            () if cause == Cause::Stall => None,
+            () if cause == Cause::Stall => {
+                (self.rounds >= ROUNDS_BEFORE_GIVING_UP).then_some(Finding::GaveUp)
+            }
             () => (is_long && self.began.elapsed() >= STALL).then_some(Finding::Nothing),
         }
     }

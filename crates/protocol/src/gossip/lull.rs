@@ -48,7 +48,9 @@ impl Lull {
         if current.is_some()
             && let Some(restless) = self.take_answers(turn)
         {
-            if (&restless & moving).len() * RESTLESS_ONE_IN > moving.len() {
+            let restless = &restless & moving;
+            let may_rest = restless.iter().filter(|it| !has_full_owner(turn, *it));
+            if may_rest.count() * RESTLESS_ONE_IN > moving.len() {
                 self.found_since = None;
             } else if now - *self.found_since.get_or_insert(now) >= wait_for_others(turn) {
                 return true;
@@ -103,6 +105,15 @@ impl Lull {
             }
         }
     }
+}
+
+/// Such a partition cannot come to rest, and may be waiting for this very move.
+fn has_full_owner(turn: &Turn, partition: Partition) -> bool {
+    let is_full = |it: &NodeId| match *it == turn.me {
+        true => turn.store.is_full(),
+        false => turn.peers.is_full(*it),
+    };
+    turn.view.ring().owners(partition).iter().any(is_full)
 }
 
 fn wait_for_others(turn: &Turn) -> Duration {

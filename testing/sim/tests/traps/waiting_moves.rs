@@ -130,6 +130,36 @@ fn moves_that_have_waited_out_an_outage_take_one_voter_at_a_time() {
 }
 
 #[test]
+fn they_do_not_wait_for_a_full_disk_to_catch_up() {
+    let (mut cluster, joiners) = with_waiting_mirrors();
+    THIRD_DATACENTER
+        .into_iter()
+        .for_each(|it| cluster.run_short_of_room(it));
+    cluster.mend_all();
+    cluster.run_for(seconds(60));
+    assert!(joiners.iter().any(|it| owned(&cluster, *it) > 0));
+}
+
+/// An open bug: with no outage to wait for, they take the same partitions at once, and leave those no voter.
+#[test]
+#[should_panic = "writes are degraded with every node in reach"]
+fn joins_in_every_data_center_at_once_take_one_voter_at_a_time() {
+    let (mut cluster, keys) = stocked([0; 3]);
+    let joiners = [0, 1, 2].map(|dc| cluster.join_with_care(dc));
+    cluster.hold(move |it| it.is(Kind::Compare) && joiners.contains(&it.from));
+    cluster.run_for(seconds(20));
+    let before = cluster.counters().get("degraded_writes");
+    for key in &keys {
+        cluster.save(A, key, add("pen", 1));
+    }
+    assert_eq!(
+        cluster.counters().get("degraded_writes"),
+        before,
+        "writes are degraded with every node in reach"
+    );
+}
+
+#[test]
 fn they_also_wait_for_the_owners_to_catch_up_but_not_for_ever() {
     let (mut cluster, joiners) = with_waiting_mirrors();
     cluster.hold(|item| item.means(Meaning::PullsRows));

@@ -226,17 +226,29 @@ async fn a_look_that_has_nowhere_to_read_to_gives_up() {
     assert!(gives_up_with_nowhere_to_read_to().await);
 }
 
-#[tokio::test]
-async fn a_thorough_look_lasts_for_as_long_as_a_backlog_trickles_in() {
+/// What a thorough look finds within twenty seconds, if each round brings one packet and no end of a command.
+fn finding_of_a_trickle() -> Option<Finding> {
     let mut look = Look::new(ROUND, 0);
     look.began -= 40 * STALL;
-    for _ in 0..200 {
+    (0..200).find_map(|_| {
         look.note_read(&[0; 1448]);
-        assert!(look.end_round(Cause::Stall, false).is_none());
-    }
+        look.end_round(Cause::Stall, false)
+    })
+}
+
+#[tokio::test]
+async fn a_look_at_an_endless_trickle_ends_and_lets_no_removal_run() {
+    assert!(finding_of_a_trickle() == Some(Finding::GaveUp));
 }
 
 mod known_issues {
+    #[tokio::test]
+    #[should_panic = "its writes are refused"]
+    async fn an_open_connection_is_served_although_it_never_pauses() {
+        let is_refused = super::finding_of_a_trickle() == Some(super::Finding::GaveUp);
+        assert!(!is_refused, "its writes are refused");
+    }
+
     #[tokio::test]
     #[should_panic = "its writes are refused"]
     async fn an_open_connection_is_served_although_its_backlog_has_no_room() {

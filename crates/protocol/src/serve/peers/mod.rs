@@ -497,12 +497,13 @@ impl Peers {
         let is_old_news = |peer: &Peer| {
             peer.link != Standing::Silent && (peer.reached < since || is_behind(peer))
         };
-        let is_full = self
-            .records
-            .get(&node)
-            .is_some_and(|it| it.is_full && it.link != Standing::Silent);
-        self.may_yet_serve(node) && !is_full
+        self.may_yet_serve(node) && !self.is_full(node)
             || (node != self.me && self.records.get(&node).is_some_and(|it| is_old_news(it)))
+    }
+
+    /// Whether it is in reach, and has said that its disk is full.
+    pub fn is_full(&self, node: NodeId) -> bool {
+        (self.records.get(&node)).is_some_and(|it| it.is_full && it.link != Standing::Silent)
     }
 
     pub fn found_catching_up(&mut self, node: NodeId) {
