@@ -85,6 +85,19 @@ On the second machine, a further cut had this series, and was stopped before its
 [The new build's series](outage-p99.txt) are drawn in the README. Its heals took reads to 37, 46 and 40 ms, against 41, 38 and 81. The 344 ms came in a run whose reads were slow from the kill on, and was not traced.
 **No run passed the whole check.** The new build's first run missed none of the figures above, so by elimination the cut-off side's first writes took over 2 s, [as has been seen before](../the-first-seconds-of-a-cut.md#what-is-known-of-that-miss). We did not print that figure. Its third may have missed by that, or by a fraction of a millisecond.
 
+With an idempotency key on every write, 0.4.0 and `05c45472` went alternately through the cut. No answer was wrong or refused.
+
+| Run | Commit | Worst read / write p99 | Unanswered | Wait, s | Read p99 in each 10 s |
+|--:|---|--:|--:|--:|---|
+| 1 | 0.4.0 | **68,682 / 66,585** | 2,135,571 | 209 | 47 51 6095 8585 37224 56099 68682 44302 48759 42992 33817 24642 |
+| 1 | `05c45472` | **717 / 741** | 0 | 65 | 50 45 1720 42 43 43 42 51 717 68 54 38 |
+| 2 | 0.4.0 | **58,720 / 52,429** | 265,289 | 0.4 | 55 58 2163 13631 31457 50856 58720 57410 50070 42729 33161 17564 |
+| 2 | `05c45472` | **1,155 / 1,163** | 0 | 0.4 | 44 35 1745 45 50 47 46 44 1155 67 113 54 |
+| 3 | 0.4.0 | **58,458 / 56,623** | 163,192 | 0.5 | 42 46 1933 4817 30147 52429 58458 56885 49545 41681 34079 24248 |
+| 3 | `05c45472` | **1,262 / 705** | 0 | 2.2 | 35 46 1769 44 49 46 46 45 1262 117 167 139 |
+
+No cut of eleven minutes was run on these builds.
+
 An earlier build, `980fae6c` with a profile of its own, ran each of these once. It lacks later work on keys, on the door, and on the generator's HTTP connections.
 
 | Workload | Fault | Worst read / write p99 | Read p99 in each 10 s |
